@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "protocol/clock_id.h"
 #include "protocol/confirmation.h"
+#include "protocol/footprint.h"
 #include "protocol/frame.h"
 #include "protocol/operations.h"
 #include "protocol/placement.h"
@@ -127,7 +128,7 @@ struct Access {
   ShardId primary{};  ///< Whom the backup passes it on to. All the rest speaks of the client's link there.
   uint64_t generation = 0;  ///< Of that link, which carries the answer.
   ClientId reader{};        ///< Whose link it is. The backup fills this in.
-  uint64_t round = 0;       ///< Likewise. As in PeerHello.
+  Footprint heard;          ///< Likewise. As in PeerHello.
   /// Each client that this read serves had a cache lease for the region during its call. An older agent drops
   /// this, and an older shard ignores it.
   bool has_cache_lease = false;

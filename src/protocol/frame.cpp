@@ -29,7 +29,7 @@ ParsedFrame parse_frame(Bytes stream, PoolId pool, size_t max_size) {
   const auto type = static_cast<uint16_t>(header.type);
   return {.size = size,
           .frame = Frame{MessageType(type & ~kPackedBit), body.first(header.fields_size),
-                         body.last(header.payload_size), (type & kPackedBit) != 0}};
+                         body.last(header.payload_size), (type & kPackedBit) != 0, header.checksum}};
 }
 
 bool starts_undamaged(Bytes stream) {

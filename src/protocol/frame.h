@@ -44,6 +44,7 @@ struct Frame {
   Bytes fields;
   Bytes payload;
   bool packed = false;
+  uint32_t checksum = 0;  ///< As in its header.
 };
 
 inline constexpr std::string_view kFrameOfFirstRelease =

@@ -16,7 +16,8 @@ struct PeerHello {
   LifeId life{};             ///< The life that handed out both ids.
   uint64_t process = 0;      ///< From the Member that `to` names.
   uint64_t own_process = 0;  ///< From the Member that `from` names.
-  uint64_t round = 0;        ///< The sender's clock in server/links/rounds.h. Release 0.5.0 sends none.
+  Footprint heard;           ///< The last that the sender has had from the receiver.
+  std::vector<Stretch> trail;  ///< On a link for writes: Trails::unconfirmed().
 };
 
 /// The outcome of a client's latest write to a page, which a resend gets again.
@@ -48,8 +49,9 @@ struct Replicate {
   uint32_t checksum = 0;
   WriteRecord record;
   Form form{};
-  Version base;        ///< The only version that its patches may be applied to.
-  uint64_t round = 0;  ///< As in PeerHello.
+  Version base;  ///< The only version that its patches may be applied to.
+  Footprint print;
+  uint32_t follows = 0;  ///< The history of the footprint before it.
 };
 
 struct Replicated {
@@ -62,7 +64,7 @@ struct Replicated {
   /// It confirms nothing: the patches did not fit, and the page's later writes are dropped until this one
   /// comes again, whole.
   bool needs_page = false;
-  uint64_t round = 0;  ///< As in PeerHello.
+  Footprint heard;  ///< As in PeerHello.
 };
 
 /// The heartbeat between partners, which also asks for a read lease.
@@ -72,9 +74,14 @@ struct Ping {
   Instant asked{};
   Duration lease{};  ///< Answering promises not to take over from the sender for this long.
   uint64_t finished_below = 0;
-  uint64_t round = 0;  ///< As in PeerHello.
+  Footprint heard;  ///< As in PeerHello.
+  // Only on the link for writes.
+  Footprint print;
+  uint32_t follows = 0;  ///< As in Replicate.
+  uint64_t applied = 0;  ///< As in Pong.
 };
 
+/// One with the number 0 on a link for writes says only why that is closed.
 struct Pong {
   static constexpr MessageType kType{34};
   uint64_t number = 0;
@@ -84,7 +91,8 @@ struct Pong {
   ClockId clock{};
   Duration wait{};       ///< How long messages have lately waited for the sender's thread.
   uint64_t applied = 0;  ///< The index of the sender's latest View.
-  uint64_t round = 0;    ///< As in PeerHello.
+  Footprint heard;       ///< As in PeerHello.
+  uint64_t anchored = 0;  ///< The Ping's `applied`.
 };
 
 struct ClientConfirmation {
@@ -143,6 +151,7 @@ struct Pages {
   std::vector<PageHeader> pages;
   std::vector<WriteRecord> records;
   ShardId destination{};  ///< Of a mend that the receiver is only to pass on.
+  uint32_t history = 0;   ///< As in a Footprint.
 };
 
 /// A chunk of a comparison: the version of every page that the sender has in `range`. The lists have an
@@ -167,6 +176,7 @@ struct PagesReceived {
   uint32_t pages = 0;
   Receipt receipt{};
   std::vector<uint32_t> lacking;  ///< In answer to Versions: the pages to send, as offsets in `range`.
+  uint32_t history = 0;  ///< In answer to Pages: theirs. Release 0.5.0 sends none.
 };
 
 /// Asks for a transfer of `origin`'s copy of `range`, to merge or mend. It is repeated until the pages come.

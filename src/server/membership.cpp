@@ -29,7 +29,7 @@ Membership::Membership(const ShardResources& resources, ShardId self, DirectoryL
                  .finished_below = [this](ShardId shard) { return replicator_.finished_below(shard); }}) {}
 
 void Membership::on_frame(LinkId link, const Frame& frame) {
-  if (context_.rounds.has_gone_back()) return;  // It leaves in its next turn.
+  if (context_.trails.has_gone_back()) return;  // It leaves in its next turn.
   context_.time.on_message(context_.now);
   bool understood = true;
   if (Session* session = sessions_.find(link)) {
@@ -108,7 +108,7 @@ bool Membership::from_caller(LinkId link, ShardId from, const Frame& frame) {
       },
       [&](const Access& read) {
         well_formed = well_formed && read.primary == context_.self && is_well_formed(read, {});
-        if (!well_formed || !context_.rounds.hear(from, read.round)) return;
+        if (!well_formed || !context_.trails.confirm(from, read.heard)) return;
         Session* session = sessions_.find(read.reader, read.generation);
         if (session != nullptr) primary_.on_access(*session, read, {}, from);
       },
@@ -125,9 +125,8 @@ bool Membership::from_caller(LinkId link, ShardId from, const Frame& frame) {
         intake_.on_versions(link, from, chunk);
       },
       [&](const Ping& ping) {
-        const bool is_heartbeat = ping.number == 0;  // Those have a link of their own.
-        if (!(is_heartbeat ? context_.rounds.hear(from, ping.round)
-                           : callers_.keeps_order(link, from, ping.round)))
+        if (!context_.trails.confirm(from, ping.heard) ||
+            !callers_.keeps_order(link, from, ping.print, ping.follows))
           return;
         backup_.on_finished(from, ping.finished_below);
         callers_.on_ping(link, from, ping);
@@ -152,7 +151,7 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
   partners_.on_heard(from, link);
   if (partners_.carries_heartbeats(from, link)) {
     return dispatch<Pong>(frame, [&](const Pong& pong) {
-      if (!context_.rounds.hear(from, pong.round)) return;
+      if (!context_.trails.confirm(from, pong.heard)) return;
       partners_.on_heartbeat_answered(pong);
       stalls_.on_heartbeat_answered(from, pong.asked);
     });
@@ -160,7 +159,7 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
   if (frame.type == Replicated::kType) stalls_.on_heard(from);
   const Overloaded handle{
       [&](const Replicated& confirmation) {
-        if (!context_.rounds.hear(from, confirmation.round)) return;
+        if (!context_.trails.confirm_answered(from, confirmation.heard)) return;
         replicator_.on_replicated(from, confirmation);
         if (mover_.is_frozen(confirmation.key)) context_.turn_by(context_.now);
       },
@@ -168,7 +167,7 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
       [&](const PagesReceived& receipt) { transfers_.on_received(from, receipt); },
       [&](const Echo& echo) { trial_.on_return(echo, frame.payload); },
       [&](const Pong& pong) {
-        if (!context_.rounds.hear(from, pong.round)) return;
+        if (!context_.trails.confirm_answered(from, pong.heard) || pong.number == 0) return;
         stalls_.on_pong(from, pong.asked);
         partners_.on_pong(from, pong);
       },
@@ -200,6 +199,8 @@ Instant Membership::on_turn() {
   takeover_.on_turn();
   // Before the mover, so that a slice that has just thawed gets a turn before the next one freezes.
   primary_.on_turn();
+  output_.on_turn();
+  if (awaited_index_ != 0) report_once_anchored();
   partners_.on_turn();
   holders_.on_turn();
   mover_.on_turn();
@@ -308,6 +309,7 @@ Report Membership::make_report() {
   report.spent_copies = context_.retained_copies.spent(context_.now);
   report.corrupt = mender_.beyond_repair();
   if (followed_ > settled_) report.followed = followed_;
+  if (const uint64_t anchored = anchored_index(); anchored < followed_) report.unanchored = anchored + 1;
   if (retired_writers.size() <= kMostRetiredWriters)
     report.retired_writers.assign(retired_writers.begin(), retired_writers.end());
   report.troubles = stalls_.take();
@@ -320,6 +322,24 @@ Report Membership::make_report() {
   heat_.fill(report, context_.time.busy(), counters.foreground_bytes_in + sent, context_.now);
   reported_ = context_.now;
   return report;
+}
+
+// A later grantor comes with a later index, so an image that lacks this one knows only these.
+uint64_t Membership::anchored_index() {
+  uint64_t index = table_.applied;
+  for (const auto& [shard, pages] : grantors_) index = std::min(index, partners_.anchored_by(shard));
+  return anchored_ = std::max(anchored_, index);
+}
+
+void Membership::report_once_anchored() {
+  if (anchored_index() >= awaited_index_) {
+    awaited_index_ = 0;
+    return report();
+  }
+  for (const auto& [shard, pages] : grantors_) {
+    if (partners_.anchored_by(shard) < awaited_index_)
+      std::ignore = partners_.has_anchored(shard, partners_.pings());
+  }
 }
 
 void Membership::note_end() {

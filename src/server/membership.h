@@ -27,7 +27,10 @@ class Membership {
     // A thread that works through a backlog is late too, but sees the time pass in small steps.
     if (now - std::max(context_.now, next_heartbeat_) > context_.settings.heartbeat / 2) was_stopped_ = true;
     context_.now = now;
+    take_in(now.time_since_epoch().count());
   }
+  /// Must be given a hash of each message.
+  void take_in(uint64_t input) { context_.trails.take_in(input); }
   /// For a complete View, `missed` stands in for its runs.
   void on_view(const View& view, const MissedRuns& missed);
   /// Takes what a View says to the whole server.
@@ -66,6 +69,7 @@ class Membership {
   void resume_waiters();
   void learn_members(const View& view);
   void learn_run(Range range, const Placement& placement);
+  [[nodiscard]] bool has_forgotten_move(Range range, const Placement& placement) const;
   void forget_runs(Range range);
   void let_go(const std::vector<LocalRuns::Entry>& forgotten);
   void let_some_go();
@@ -79,6 +83,8 @@ class Membership {
   void survey_table();
   [[nodiscard]] Report make_report();
   void report() { directory_.send_report(make_report()); }
+  [[nodiscard]] uint64_t anchored_index();
+  void report_once_anchored();
 
   LocalTable table_;
   Copies copies_;
@@ -87,6 +93,7 @@ class Membership {
   Sessions sessions_{context_};
   Callers callers_{context_};
   Partners partners_;
+  HeldOutput output_{context_, partners_, directory_};
   PartnerStalls stalls_{context_};
   Prober prober_{context_, directory_};
   Detours detours_{context_, directory_};
@@ -95,15 +102,15 @@ class Membership {
   Replicator replicator_{context_, copies_, partners_};
   Foresight foresight_{copies_.pages, replicator_};
   Mender mender_{context_, copies_, partners_, replicator_};
-  Backup backup_{context_, copies_, callers_};
+  Backup backup_{context_, copies_, callers_, output_};
   Scrubber scrubber_{context_, mender_};
   Transfers transfers_{context_, callers_, partners_, replicator_, mender_};
   Creditor creditor_{context_, callers_};
   LinkTrial trial_{context_, partners_};
   Takeover takeover_{context_, directory_, callers_, backup_, transfers_};
-  Repairer repairer_{context_, directory_, partners_, replicator_, transfers_, takeover_, mender_};
-  Intake intake_{context_, copies_, callers_, creditor_, mender_, repairer_};
-  Mover mover_{context_, {directory_, partners_, holders_, replicator_, transfers_}};
+  Repairer repairer_{context_, directory_, partners_, replicator_, transfers_, takeover_, mender_, output_};
+  Intake intake_{context_, copies_, callers_, creditor_, mender_, repairer_, output_};
+  Mover mover_{context_, {directory_, partners_, holders_, replicator_, transfers_, output_}};
   Forwarding forwarding_;
   HeatSampler heat_;
   Primary primary_{context_,
@@ -115,6 +122,7 @@ class Membership {
   // Each counts the pages of the runs that name it, so that no change needs a scan of the table.
   absl::btree_map<ShardId, uint64_t> replicas_;
   absl::btree_map<ShardId, uint64_t> sources_;
+  absl::btree_map<ShardId, uint64_t> grantors_;  ///< Those whose word it needs to serve its runs.
   absl::btree_map<PageKey, uint64_t> primary_extents_;
   Background background_;
   /// Since the last heartbeat: steps of copies that went before accesses, less those that had a lull.
@@ -124,6 +132,8 @@ class Membership {
   bool queued_ = false;       ///< As of the last heartbeat.
   uint64_t settled_ = 0;
   uint64_t followed_ = 0;
+  uint64_t anchored_ = 0;
+  uint64_t awaited_index_ = 0;  ///< If not zero, somebody waits to hear that this is anchored.
   uint64_t heartbeats_ = 0;
   Instant next_heartbeat_{};
   Instant reported_ = context_.now;

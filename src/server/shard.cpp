@@ -57,6 +57,7 @@ void Shard::on_accept(LinkId link, Role role, Instant now) {
 void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
   if (frame.type != Pages::kType && frame.type != Versions::kType && frame.type != Echo::kType)
     counters_.foreground_bytes_in += sizeof(FrameHeader) + frame.fields.size() + frame.payload.size();
+  if (membership_) membership_->take_in(frame.checksum);
   if (link != directory_.link()) {
     read_bulletin(now);  // It may name the client that this frame is from.
     if (Membership* shard = membership_at(now)) shard->on_frame(link, frame);
@@ -100,7 +101,7 @@ Instant Shard::on_turn(Instant now) {
   if (!std::exchange(has_started_, true)) start(now);
   const bool is_told = directory_.take_resumption();
   if (is_told) config_.machine.has_gone_back = true;
-  if (is_told || (membership_ && context()->rounds.has_gone_back())) on_evicted(Errand::kNone, now);
+  if (is_told || (membership_ && context()->trails.has_gone_back())) on_evicted(Errand::kNone, now);
   read_bulletin(now);
   if (membership_ && directory_.joined() && membership_->replicator().has_damaged_draft()) {
     network_.note("left_for_damaged_draft");
@@ -220,7 +221,7 @@ void Shard::leave(const Evicted& told, Instant now) {
 
 void Shard::on_evicted(Errand errand, Instant now) {
   if (!membership_) return directory_.drop(now);
-  if (context()->rounds.has_gone_back() && !std::exchange(config_.machine.has_gone_back, true))
+  if (context()->trails.has_gone_back() && !std::exchange(config_.machine.has_gone_back, true))
     directory_.share_resumption();
   if (config_.machine.has_gone_back) {
     network_.note("left_as_an_old_image");

@@ -3,9 +3,10 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "protocol/levels.h"
 #include "protocol/machine.h"
 #include "protocol/settings.h"
-#include "server/links/rounds.h"
+#include "server/links/trails.h"
 #include "server/local_table.h"
 #include "server/scheduling/copy_budget.h"
 #include "server/scheduling/reservations.h"
@@ -47,7 +48,7 @@ class ShardContext : public ShardResources {
   const ShardId self;
   const LocalTable& table;
   const Copies& copies;
-  Rounds rounds;
+  Trails trails;
   TimeAccount time;
   Instant now{};
   Instant next_turn{};
@@ -71,6 +72,13 @@ class ShardContext : public ShardResources {
     }
     erasable_.unwanted.assign(range, true);
     turn_by(now);
+  }
+
+  /// Whether this shard's machine could resume an image, and leave behind a peer that has this clock.
+  [[nodiscard]] bool may_go_back(ClockId peer = kSteadyClock) const {
+    if (table.format_level < kLevel6) return false;
+    const ClockId own = network.clock_id(now);
+    return !can_time_lease(own, own, peer, settings.bare_metal);
   }
 
   [[nodiscard]] ReservedShare reservation_for(CopyClass copies) const {

@@ -40,6 +40,7 @@ class ShardStage : public testing::Test {
         .complete = true, .self = kSelf, .position = {1, 1}, .horizon = placement.epoch, .newest = kThird};
     for (const ShardId shard : {kSelf, kSecond, kThird}) view.members.push_back({shard, address_of(shard)});
     view.runs.push_back({kRun, placement});
+    view.format_level = format_level_;
     view.newest_client = kNewestClient;
     for (uint64_t client = 1; client <= raw(kNewestClient); ++client)
       view.enrolled.push_back({ClientId{client}});
@@ -50,6 +51,7 @@ class ShardStage : public testing::Test {
     View view{.self = kSelf, .position = {1, 1}, .horizon = placement.epoch, .newest = kThird};
     if (evicted != kNoShard) view.members.push_back({evicted, address_of(evicted), true});
     view.runs.push_back({range, placement});
+    view.format_level = format_level_;
     view.newest_client = kNewestClient;
     tell(directory(), view);
   }
@@ -164,6 +166,7 @@ class ShardStage : public testing::Test {
   HeapBlocks blocks_;
   Shard shard_{network_, blocks_, {kStageSettings, {.capacity_pages = 1000}, {{"directory", 1}}, 1}};
   Instant now_{1h};
+  uint32_t format_level_ = View{}.format_level;
   Duration client_clock_ahead_{};
   ClockId client_clock_ = kSteadyClock;
 };

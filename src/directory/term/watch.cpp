@@ -61,6 +61,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   if (!std::exchange(contact.proven, true)) ++revision_;
   contact.followed = std::max(report.followed, report.settled);
   contact.settled = report.settled;
+  contact.anchor(contact.followed, report.unanchored);
   contact.vouched = std::max(contact.vouched, report.position.index);
   contact.heartbeats = std::max(contact.heartbeats, report.heartbeats);
   contact.retired_writers = {report.retired_writers.empty() ? 0 : report.followed, report.retired_writers};
@@ -94,6 +95,7 @@ void Watch::on_line(const SiblingLine& line) {
   contact.heard = now_;
   contact.followed = std::max(contact.followed, line.settled);
   contact.settled = std::max(contact.settled, line.settled);
+  contact.anchor(line.settled, line.unanchored);
   contact.vouched = std::max(contact.vouched, line.position.index);
   contact.heartbeats = std::max(contact.heartbeats, line.heartbeats);
   pages_held_ += line.pages_held - std::exchange(contact.pages_held, line.pages_held);

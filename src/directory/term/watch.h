@@ -27,6 +27,7 @@ struct Contact {
   uint32_t idle_joins = 0;  ///< Since it last showed that what the leader sends it arrives.
   uint64_t followed = 0;    ///< The index up to which it has acted on the table: Report::followed.
   uint64_t settled = 0;     ///< That, and finished the writes of clients retired by then: Report::settled.
+  uint64_t anchored = 0;    ///< No image of it that lacks this index can serve: Report::unanchored.
   uint64_t vouched = 0;     ///< Its history is the leader's up to this index: Report::position.
   uint64_t heartbeats = 0;
   uint64_t pages_held = 0;
@@ -49,6 +50,9 @@ struct Contact {
   Stopping stopping{};
   std::optional<Keeping> keeping;  ///< Once it has reported.
 
+  void anchor(uint64_t reported, uint64_t unanchored) {
+    anchored = std::max(anchored, unanchored != 0 ? unanchored - 1 : reported);
+  }
   [[nodiscard]] bool has_hung_up() const { return seen && link == kNoLink; }
 };
 

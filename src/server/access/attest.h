@@ -13,7 +13,7 @@ inline void attest(ShardContext& context, Partners& partners, const Session& ses
     return context.network.send(session.link, Answer{read.tag, Verdict::kNotAttested});
   }
   read.reader = session.client;
-  read.round = context.rounds.with(read.primary);
+  read.heard = context.trails.heard_from(read.primary);
   const LinkId link = partners.link_to(read.primary);
   is_small(read.operation) ? context.network.pack(link, read) : context.network.send(link, read);
 }

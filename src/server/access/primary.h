@@ -64,6 +64,7 @@ class Primary {
     uint64_t pings_before;  ///< Any Ping with a higher number was sent after the access had arrived.
     Allowance allowance;
     ShardId attester;
+    uint64_t writes_before;  ///< Any write with this id or a higher one was ordered after it had arrived.
   };
   struct Parked {
     LinkId link{};
@@ -71,6 +72,7 @@ class Primary {
     uint64_t pings_before = 0;
     Instant deadline{};
     ShardId attester{};
+    uint64_t writes_before = 0;
     std::unique_ptr<std::vector<std::byte>> payload;
   };
 
@@ -80,6 +82,7 @@ class Primary {
   [[nodiscard]] Progress read_range(const Call& call);
   [[nodiscard]] Progress scan(const Call& call);
   [[nodiscard]] bool holds_lease(const Call& call, ShardId grantor);
+  [[nodiscard]] bool awaits_write(const Call& call, Range range);
   [[nodiscard]] bool has_heard_no_more(const Call& call, ShardId holder);
   [[nodiscard]] Progress write(const Call& call, const Placement& placement);
   [[nodiscard]] std::optional<Progress> answer_if_seen(const Call& call);

@@ -38,8 +38,18 @@ void Intake::on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes paylo
   if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)
     repairer_.on_merged(chunk.origin, chunk.range);
   if (receipt == Receipt::kFull && chunk.purpose == Purpose::kMerge) repairer_.on_no_room(chunk.range);
-  creditor_.acknowledge(link,
-                        {chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt});
+  const PagesReceived answer{
+      chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt, {}, chunk.history};
+  output_.after(anchor_for(from, chunk), [this, link, answer] { creditor_.acknowledge(link, answer); });
+}
+
+// A move's source is about to leave the pages, so it could not show this shard up.
+ShardId Intake::anchor_for(ShardId from, const Pages& chunk) const {
+  if (chunk.purpose == Purpose::kMend) return kNoShard;
+  const Placement* placement = context_.table.placement_of(chunk.range.first);
+  const bool is_target =
+      chunk.purpose == Purpose::kMove && placement != nullptr && placement->target == context_.self;
+  return is_target ? placement->backup_of_target() : from;
 }
 
 void Intake::on_versions(LinkId link, ShardId from, const Versions& chunk) {
@@ -58,7 +68,9 @@ void Intake::on_turn() {
   if (!callers_.has(chunk.link)) {
     matching_.pop_front();
   } else if (match_slice(chunk)) {
-    context_.network.send(chunk.link, chunk.answer);
+    output_.after(chunk.from, [this, link = chunk.link, answer = std::move(chunk.answer)] {
+      context_.network.send(link, answer);
+    });
     matching_.pop_front();
   }
   if (!matching_.empty()) context_.turn_by(context_.now);

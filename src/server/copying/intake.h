@@ -13,13 +13,14 @@ namespace pagepool {
 class Intake {
  public:
   Intake(ShardContext& context, Copies& copies, Callers& callers, Creditor& creditor, Mender& mender,
-         Repairer& repairer)
+         Repairer& repairer, HeldOutput& output)
       : context_(context),
         copies_(copies),
         callers_(callers),
         creditor_(creditor),
         mender_(mender),
-        repairer_(repairer) {}
+        repairer_(repairer),
+        output_(output) {}
 
   void on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes payload);
   /// Takes what it can from this shard's retained copies, and tells the sender what it still lacks.
@@ -43,6 +44,8 @@ class Intake {
   /// True once the answer is complete.
   [[nodiscard]] bool match_slice(Matching& chunk);
   [[nodiscard]] bool is_expected(ShardId from, const Pages& chunk, const Placement& placement) const;
+  /// The peer that must anchor the chunk before its receipt leaves, if any.
+  [[nodiscard]] ShardId anchor_for(ShardId from, const Pages& chunk) const;
   [[nodiscard]] Receipt store(const Pages& chunk, Bytes payload);
   /// Whether this shard is listed in the lineage, which makes it keep what it gets.
   [[nodiscard]] bool may_reuse(Range range) const;
@@ -54,6 +57,7 @@ class Intake {
   Creditor& creditor_;
   Mender& mender_;
   Repairer& repairer_;
+  HeldOutput& output_;
   std::deque<Matching> matching_;
 };
 

@@ -73,7 +73,7 @@ void Mover::publish_received(Move& move, bool on_beat) {
 void Mover::publish(const Move& move, Range slice) {
   POOL_CHECK(!parts_.replicator.any_in(slice), "the slice from {} would be published with a write unfinished",
              slice.first);
-  parts_.directory.send(Publish{slice, move.intent.since, context_.now});
+  parts_.output.tell_directory(Publish{slice, move.intent.since, context_.now}, move.intent.backup);
 }
 
 // The slices that it has asked to publish stay frozen. The directory hears of those first, and cancels the
@@ -84,7 +84,7 @@ void Mover::abandon(Move& move) {
   move.copy = nullptr;
   limits_are_stale_ = true;
   context_.wake_parked();
-  parts_.directory.send(Abandon{move.remaining, move.intent.since});
+  parts_.output.tell_directory(Abandon{move.remaining, move.intent.since}, move.intent.backup);
 }
 
 Instant Mover::decision_overdue_at() const {
@@ -126,7 +126,8 @@ bool Mover::is_stranded(PageKey key) const {
 void Mover::on_new_directory() {
   for (const Move& move : moves_) {
     for (const Slice& slice : move.slices) publish(move, slice.range);
-    if (move.step == Step::kAbandoned) parts_.directory.send(Abandon{move.remaining, move.intent.since});
+    if (move.step == Step::kAbandoned)
+      parts_.output.tell_directory(Abandon{move.remaining, move.intent.since}, move.intent.backup);
   }
 }
 

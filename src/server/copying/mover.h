@@ -6,6 +6,7 @@
 
 #include "server/copying/transfers.h"
 #include "server/links/directory_link.h"
+#include "server/links/held_output.h"
 #include "server/links/holders.h"
 #include "server/replication/replicator.h"
 
@@ -25,6 +26,7 @@ class Mover {
     Holders& holders;
     const Replicator& replicator;
     Transfers& transfers;
+    HeldOutput& output;
   };
 
   Mover(ShardContext& context, Parts parts) : context_(context), parts_(parts) {}
@@ -35,6 +37,12 @@ class Mover {
   /// Whether the directory has been asked to publish the page, so that the target may already serve it.
   [[nodiscard]] bool awaits_decision(PageKey key) const {
     return std::ranges::any_of(moves_, [&](const Move& move) { return move.asked().contains(key); });
+  }
+  /// Whether a move has pages in `range` that the directory has not been asked to publish.
+  [[nodiscard]] bool has_unasked(Range range) const {
+    return std::ranges::any_of(moves_, [&](const Move& move) {
+      return move.remaining.overlaps(range) && move.asked_to() < std::min(range.end, move.remaining.end);
+    });
   }
   /// The start of `range`, up to its first frozen page.
   [[nodiscard]] Range until_frozen(Range range) const {

@@ -269,12 +269,18 @@ void Repairer::on_heartbeat() {
 }
 
 void Repairer::report(const Filled& filled) {
-  directory_.send(filled);
+  send(filled);
   reported_.push_back(filled);
 }
 
+void Repairer::send(const Filled& filled) {
+  const Placement* run = context_.table.placement_of(filled.range.first);
+  if (filled.failed || run == nullptr) return directory_.send(filled);
+  output_.tell_directory(filled, run->backup, run->incoming);
+}
+
 void Repairer::on_new_directory() {
-  for (const Filled& filled : reported_) directory_.send(filled);
+  for (const Filled& filled : reported_) send(filled);
 }
 
 }  // namespace pagepool

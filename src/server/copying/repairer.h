@@ -7,7 +7,7 @@
 
 #include "server/copying/absentees.h"
 #include "server/copying/takeover.h"
-#include "server/links/directory_link.h"
+#include "server/links/held_output.h"
 
 namespace pagepool {
 
@@ -15,14 +15,15 @@ namespace pagepool {
 class Repairer {
  public:
   Repairer(ShardContext& context, DirectoryLink& directory, Partners& partners, const Replicator& replicator,
-           Transfers& transfers, const Takeover& takeover, Mender& mender)
+           Transfers& transfers, const Takeover& takeover, Mender& mender, HeldOutput& output)
       : context_(context),
         directory_(directory),
         partners_(partners),
         replicator_(replicator),
         transfers_(transfers),
         takeover_(takeover),
-        mender_(mender) {}
+        mender_(mender),
+        output_(output) {}
 
   void on_change(Range range, const Placement& placement);
   /// All that `origin` had of `range` is now here.
@@ -91,6 +92,7 @@ class Repairer {
   void check_own_pages(Job& job);
   void report_copied(const Job& job, Range copied);
   void report(const Filled& filled);
+  void send(const Filled& filled);
 
   ShardContext& context_;
   DirectoryLink& directory_;
@@ -99,6 +101,7 @@ class Repairer {
   Transfers& transfers_;
   const Takeover& takeover_;
   Mender& mender_;
+  HeldOutput& output_;
   /// A merge does not wait behind fills, whose pages are in service. Nor do differences behind whole copies.
   std::array<Line, 4> lines_;
   Absentees absentees_{context_};

@@ -1,7 +1,5 @@
 #include "server/links/partners.h"
 
-#include "server/links/dial_peer.h"
-
 namespace pagepool {
 namespace {
 
@@ -53,13 +51,13 @@ Partners::Partner* Partners::reach(ShardId shard) {
   partner.server_heard = siblings_ != nullptr
                              ? siblings_->last_word_of(context_.table.members.at(shard).process)
                              : std::make_shared<Siblings::LastWord>(Instant::min());
-  partner.writes = {dial(shard), context_.now, context_.now};
+  partner.writes = {dial(shard, Cargo::kWrites), context_.now, context_.now};
   partner.heartbeat = {dial(shard), context_.now, context_.now};
   return &partner;
 }
 
-LinkId Partners::dial(ShardId shard) {
-  const LinkId link = dial_peer(context_, shard);
+LinkId Partners::dial(ShardId shard, Cargo cargo) {
+  const LinkId link = dial_peer(context_, shard, cargo);
   links_[link] = shard;
   return link;
 }
@@ -71,7 +69,7 @@ void Partners::hang_up(LinkId& link) {
 
 void Partners::redial(ShardId shard, Partner& partner) {
   hang_up(partner.writes.link);
-  partner.writes.link = dial(shard);
+  partner.writes.link = dial(shard, Cargo::kWrites);
   partner.writes.dialled = context_.now;
   hooks_.relinked(shard);
   ping(shard, partner);
@@ -80,10 +78,7 @@ void Partners::redial(ShardId shard, Partner& partner) {
 LinkId Partners::bulk_link(ShardId shard) {
   Partner* partner = reach(shard);
   if (partner == nullptr || partner->suspected) return kNoLink;
-  if (partner->bulk == kNoLink) {
-    partner->bulk = dial_peer(context_, shard, Cargo::kCopies);
-    links_[partner->bulk] = shard;
-  }
+  if (partner->bulk == kNoLink) partner->bulk = dial(shard, Cargo::kCopies);
   partner->needed = context_.now;
   return partner->bulk;
 }
@@ -130,6 +125,25 @@ void Partners::request_grant(ShardId shard) {
   context_.turn_by(context_.now);
 }
 
+bool Partners::needs_anchor(ShardId shard) const {
+  const auto it = partners_.find(shard);
+  if (it != partners_.end()) return context_.may_go_back(it->second->grant.clock);
+  return context_.table.members.contains(shard) && !context_.table.is_evicted(shard) && context_.may_go_back();
+}
+
+bool Partners::has_anchored(ShardId shard, uint64_t pings_before) {
+  const Partner* partner = needs_anchor(shard) ? reach(shard) : nullptr;
+  if (partner == nullptr || partner->grant.ping > pings_before) return true;
+  if (partner->awaited_ping <= partner->grant.ping) request_grant(shard);
+  return false;
+}
+
+uint64_t Partners::anchored_by(ShardId shard) const {
+  if (!needs_anchor(shard)) return UINT64_MAX;
+  const auto it = partners_.find(shard);
+  return it != partners_.end() ? it->second->grant.anchored : 0;
+}
+
 void Partners::on_turn() {
   if (!unsent_beats_.empty()) send_some_beats();
   if (!std::exchange(grants_wanted_, false)) return;
@@ -145,8 +159,12 @@ void Partners::on_turn() {
 void Partners::ping(ShardId shard, Partner& partner) {
   partner.pinged = context_.now;
   ++pings_;
-  send(shard, Ping{pings_, context_.now, context_.settings.read_lease, hooks_.finished_below(shard),
-                   context_.rounds.with(shard)});
+  if (partner.writes.link == kNoLink) return;
+  Ping message{pings_, context_.now, context_.settings.read_lease, hooks_.finished_below(shard)};
+  message.heard = context_.trails.heard_from(shard);
+  message.applied = context_.table.applied;
+  context_.trails.extend(shard, message);
+  context_.network.send(partner.writes.link, message);
 }
 
 void Partners::probe() {
@@ -194,7 +212,7 @@ void Partners::on_pong(ShardId shard, const Pong& pong) {
   partner.shortest = std::min(partner.shortest, round_trip);
   if (pong.number == partner.probe && partner.grant.ping != 0)
     context_.budget.on_probe(round_trip, partner.shortest, context_.time.wait() + pong.wait);
-  partner.grant = {pong.number, pong.asked, pong.lease, pong.clock, pong.applied};
+  partner.grant = {pong.number, pong.asked, pong.lease, pong.clock, pong.applied, pong.anchored};
   partner.full = pong.full;
   --partner.confirmed;
 }
@@ -305,7 +323,7 @@ void Partners::send_some_beats() {
     if (found == partners_.end()) continue;
     // It asks for no lease, so it needs no order with the Pings that do.
     if (const LinkId link = found->second->heartbeat.link; beat.heartbeat && link != kNoLink)
-      context_.network.send(link, Ping{.asked = context_.now, .round = context_.rounds.with(shard)});
+      context_.network.send(link, Ping{.asked = context_.now, .heard = context_.trails.heard_from(shard)});
     if (beat.writes) ping(shard, *found->second);
   } while (!unsent_beats_.empty() && unsent_beats_.front().deadline <= context_.now);
   if (!unsent_beats_.empty()) context_.turn_by(context_.now);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/peer_messages.h"
+#include "server/links/dial_peer.h"
 #include "server/links/queue_gauge.h"
 #include "server/links/siblings.h"
 #include "server/shard_context.h"
@@ -38,6 +39,7 @@ class Partners {
     Duration length{};
     ClockId clock{};
     uint64_t applied = 0;  ///< As in Pong.
+    uint64_t anchored = 0;  ///< Likewise.
   };
 
   /// `siblings` is null in a server with one shard.
@@ -73,6 +75,12 @@ class Partners {
   [[nodiscard]] Grant grant_from(ShardId shard);
   /// Asks for a grant in this turn, and wakes parked accesses when it comes.
   void request_grant(ShardId shard);
+  /// Whether this shard could go back to an image without `shard`, which must then anchor what it relies on.
+  [[nodiscard]] bool needs_anchor(ShardId shard) const;
+  /// Whether `shard` has answered a later Ping than that, or need not. If not, a turn follows its answer.
+  [[nodiscard]] bool has_anchored(ShardId shard, uint64_t pings_before);
+  /// Up to which index it has anchored this shard's table.
+  [[nodiscard]] uint64_t anchored_by(ShardId shard) const;
   /// Asks early for the next grant, in the packet of that write, if reads are using them.
   void on_write_sent(ShardId shard);
   /// Times a round trip to the next partner in turn, for the copy budget.
@@ -136,7 +144,7 @@ class Partners {
   };
 
   [[nodiscard]] Partner* reach(ShardId shard);
-  [[nodiscard]] LinkId dial(ShardId shard);
+  [[nodiscard]] LinkId dial(ShardId shard, Cargo cargo = Cargo::kMessages);
   void redial(ShardId shard, Partner& partner);
   void hang_up(LinkId& link);
   void ping(ShardId shard, Partner& partner);

@@ -22,19 +22,19 @@ bool arrived_whole(const Replicate& write, Bytes payload) {
 }  // namespace
 
 bool Backup::on_replicate(LinkId link, ShardId from, const Replicate& write, Bytes payload) {
-  if (!callers_.keeps_order(link, from, write.round)) return false;
+  if (!callers_.keeps_order(link, from, write.print, write.follows)) return false;
   // Each link brings a page's writes in order. Two together would not, once some have been dropped behind a
   // gap.
   if (const LinkId other = std::exchange(primaries_[from].link, link); other != link) callers_.close(other);
   const bool intact = arrived_whole(write, payload);
   if (!intact) context_.network.note("replica_damaged_on_wire");
-  if (intact && apply(link, from, write, payload)) return true;
+  if (intact && apply(link, from, write, payload, false)) return true;
   // Closing the link makes the primary send again, and keeps later writes from overtaking this one.
   callers_.close(link);
   return false;
 }
 
-bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payload) {
+bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payload, bool was_early) {
   const PageKey key = write.record.key;
   const Placement* placement = context_.table.placement_of(key);
   if (context_.table.is_behind(placement, write.epoch)) {
@@ -54,13 +54,18 @@ bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payl
   if (stored == Stored::kNeedsPage) {
     context_.network.note("patches_did_not_fit");
     gaps_[key] = {write.epoch, write.id};
-    context_.network.pack(link, Replicated{write.id, key, write.epoch, true, context_.rounds.with(from)});
+    context_.network.pack(link, Replicated{write.id, key, write.epoch, true, context_.trails.heard_from(from)});
     return true;
   }
   Sender& primary = primaries_[from];
   primary.forget_below(write.finished_below);
   primary.unfinished.push_back({write.id, key});
-  const Replicated confirmation{write.id, key, write.epoch, false, context_.rounds.with(from)};
+  const Replicated confirmation{write.id, key, write.epoch, false, context_.trails.heard_from(from)};
+  // An image may have its footprint without its bytes.
+  if (was_early && context_.may_go_back()) {
+    output_.after(from, [this, link, confirmation] { context_.network.pack(link, confirmation); });
+    return true;
+  }
   write.form == Form::kPatches ? context_.network.pack(link, confirmation)
                                : context_.network.send(link, confirmation);
   return true;
@@ -122,7 +127,7 @@ void Backup::on_view() {
     return placement == nullptr || placement->epoch != entry.second.epoch;
   });
   for (const Early& early : std::exchange(early_, {})) {
-    if (callers_.hear(early.link) != nullptr && !apply(early.link, early.from, early.write, early.payload)) {
+    if (callers_.hear(early.link) != nullptr && !apply(early.link, early.from, early.write, early.payload, true)) {
       callers_.close(early.link);
     }
   }

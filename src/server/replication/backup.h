@@ -7,14 +7,15 @@
 #include <vector>
 
 #include "server/links/callers.h"
+#include "server/links/held_output.h"
 
 namespace pagepool {
 
 /// Applies the writes that primaries replicate to this shard.
 class Backup {
  public:
-  Backup(ShardContext& context, Copies& copies, Callers& callers)
-      : context_(context), copies_(copies), callers_(callers) {}
+  Backup(ShardContext& context, Copies& copies, Callers& callers, HeldOutput& output)
+      : context_(context), copies_(copies), callers_(callers), output_(output) {}
 
   /// False if it has closed the link, whose later writes must then be ignored.
   [[nodiscard]] bool on_replicate(LinkId link, ShardId from, const Replicate& write, Bytes payload);
@@ -59,7 +60,7 @@ class Backup {
   };
   enum class Stored : uint8_t { kDone, kNeedsPage, kNoMemory };
 
-  [[nodiscard]] bool apply(LinkId link, ShardId from, const Replicate& write, Bytes payload);
+  [[nodiscard]] bool apply(LinkId link, ShardId from, const Replicate& write, Bytes payload, bool was_early);
   /// Always false, for apply() to return.
   [[nodiscard]] bool drop_for_lack_of_room();
   [[nodiscard]] bool follows_gap(const Replicate& write);
@@ -69,6 +70,7 @@ class Backup {
   ShardContext& context_;
   Copies& copies_;
   Callers& callers_;
+  HeldOutput& output_;
   std::vector<Early> early_;
   absl::btree_map<PageKey, Gap> gaps_;
   absl::btree_map<ShardId, Sender> primaries_;

@@ -49,6 +49,7 @@ class Replicator {
     std::array<ShardId, 2> sent_to{};
     std::array<ShardId, 2> awaited{};
     ShardId lacked_by{};          ///< While it is held, the backup that has dropped it.
+    bool delays_read = false;     ///< Its end is to wake parked accesses.
     std::unique_ptr<Write> next;  ///< The next write to the same page.
   };
 
@@ -65,6 +66,10 @@ class Replicator {
     const auto it = by_page_.find(key);
     return it != by_page_.end() ? it->second.first.get() : nullptr;
   }
+  /// The id of the next write.
+  [[nodiscard]] uint64_t next_id() const { return next_id_; }
+  /// A write to `range` with a lower id than that, which a word from its backups would finish. Or null.
+  [[nodiscard]] Write* about_to_finish(Range range, uint64_t below);
   [[gnu::always_inline]] void prefetch_queue(PageKey key) const { by_page_.prefetch(key); }
   [[nodiscard]] bool has_room() const { return count_ < kMaxUnfinished; }
 
@@ -121,7 +126,7 @@ class Replicator {
   void release_to(const Write& last);
   void send(Write& write, const Placement& placement);
   void send_to(ShardId shard, Write& write);
-  [[nodiscard]] Replicate message_of(const Write& write, Form form, ShardId to) const;
+  void replicate(ShardId to, const Write& write, Form form, Bytes payload);
   [[nodiscard]] StoredPage page_after(const Write& write);
   void finish_acknowledged(Queues::iterator queue);
   /// False if that has ended the queue.

@@ -22,6 +22,43 @@ class RunningImageTrial final : private FilledPool {
     start(random_.one_of({3U, 4U, 6U}), kShardPages / 2);
     const Placement first = referee_.table().placement(random_.pick(programs_.front().pages()));
     ShardProcess& victim = *pool_.shard(random_.percent(50) ? first.primary : first.backup);
+    random_.percent(70) ? resume_young_image(victim) : resume_old_image(victim);
+    renew_auditor();
+    access_all(Operation::read, world_.now() + 20s);
+    referee_.audit();
+  }
+
+ private:
+  // It may have missed nothing, and so need not leave.
+  void resume_young_image(ShardProcess& victim) {
+    load_ = {.lanes = 2, .longest_pause = random_.one_of({500us, 5000us}), .hot_percent = 40};
+    world_.run_for(50ms);
+    const bool moves = random_.percent(50);
+    if (moves) {
+      pool_.admin().call({{"command", "drain"}, {"server", random_.pick(pool_.running_servers())->name()}});
+    } else if (random_.percent(50)) {
+      std::ranges::for_each(pool_.directories(), &DirectoryProcess::kill);
+    }
+    world_.run_for(random_.between(1, 60'000) * 1us);
+    victim.take_running_image();
+    world_.run_for(random_.spread(50us, 50ms));
+    // A new write would hide the loss of an earlier one.
+    if (random_.percent(50)) load_.read_percent = 100;
+    const Time resumes = world_.now() + random_.one_of({0ms, 0ms, 30ms, 300ms});
+    victim.resume_running_image(resumes, random_.percent(50), random_.percent(50));
+    world_.run_for(resumes - world_.now() + 100ms);
+    load_.longest_pause = 30ms;
+    world_.run_for(6s);
+
+    pool_.restart_directories();
+    await_repair();
+    // What a backup has lost shows only once it takes over.
+    random_.pick(pool_.running_servers())->computer->paused_until = world_.now() + 2s;
+    world_.run_for(3s);
+    await_repair();
+  }
+
+  void resume_old_image(ShardProcess& victim) {
     const ShardId id = victim.id();
     const bool has_leader = random_.percent(50);
     if (!has_leader) std::ranges::for_each(pool_.directories(), &DirectoryProcess::kill);
@@ -41,10 +78,11 @@ class RunningImageTrial final : private FilledPool {
 
     pool_.restart_directories();
     await([&] { return victim.id() > id; }, "P1: an old image stays a member");
+    await_repair();
+  }
+
+  void await_repair() {
     await([&] { return unrepaired(pool_, referee_.table()).empty(); }, "some pages have one copy");
-    renew_auditor();
-    access_all(Operation::read, world_.now() + 20s);
-    referee_.audit();
   }
 };
 
