@@ -113,6 +113,18 @@ TEST_F(Clients, AFenceWaitsForEveryServerOrItsEviction) {
   EXPECT_GE(shard("s1").report.settled, table().totals().last_eviction);
 }
 
+TEST_F(Clients, AFenceWaitsUntilNoImageCouldForgetIt) {
+  create("r", 100);
+  enrol({"a", 7});
+  shard("s0").unanchored = table().totals().index + 1;
+  const Json fence{{"command", "fence"}, {"host", 1}};
+  admin(fence);
+  run_for(1s);
+  EXPECT_EQ(admin(fence)["done"], false);
+  shard("s0").unanchored = 0;
+  run_until([&] { return admin(fence)["done"] == true; });
+}
+
 TEST_F(Clients, AFenceWaitsForAPairThatWasEvictedTogether) {
   add_server("s3");  // The directory must go on hearing half of the servers.
   run_for(1s);

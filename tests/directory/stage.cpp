@@ -229,6 +229,7 @@ void Stage::report(FakeShard& shard) {
             .carried = report.carried};
   if (followed > report.settled) report.followed = followed;
   report.retired_writers = shard.retired_writers;
+  report.unanchored = shard.unanchored;
   report.position = shard.join.position;
   report.queued = shard.busy;
   report.cpu = shard.cpu;

@@ -57,6 +57,7 @@ struct FakeShard {
   uint64_t follows_to = UINT64_MAX;       ///< It reports no later index.
   uint64_t settles_to = UINT64_MAX;       ///< From this index on, a retired client's write is unfinished.
   std::vector<ClientId> retired_writers;  ///< Whose, if it says.
+  uint64_t unanchored = 0;
   Bottleneck sending{};
   Bottleneck receiving{};
 

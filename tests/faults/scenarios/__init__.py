@@ -66,6 +66,7 @@ PLAIN: list[Scenario] = [
     agents.agent_killed_and_stopped,
     agents.guests_scribble_flood_and_die,
     images.running_image_resumed,
+    images.young_image_resumed,
     images.leaders_image_resumed,
     lives.pool_made_again,
     lives.pool_made_again_under_nbdkit,

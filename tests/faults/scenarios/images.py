@@ -5,8 +5,31 @@ import re
 from tests.faults.harness import etcd
 from tests.faults.harness.image import Image
 from tests.faults.harness.pool import DIRECTORIES, REGION, Shape
+from tests.faults.harness.process import Process
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
+
+
+def image_from_before(trial: Trial, server: Process, sweeps: int) -> Image:
+    """Leaves `server` paused, after every page has been written so often."""
+    def attempt() -> Image | None:
+        trial.pool.await_health()
+        server.pause()
+        image = Image(server)
+        server.resume()
+        for _ in range(sweeps):
+            trial.sweep(reads=0)
+        server.pause()
+        if image.fits():
+            return image
+        server.resume()
+        return None
+
+    return wait_for("an image that can be put back", attempt)
+
+
+def await_leaving(server: Process) -> None:
+    wait_for(f"{server.name} to leave", lambda: "has gone back to an old image" in server.log_path.read_text())
 
 
 def running_image_resumed(trial: Trial) -> None:
@@ -15,28 +38,26 @@ def running_image_resumed(trial: Trial) -> None:
     pool = trial.start(Shape(servers=2, shards=1, memory=("16MiB",) * 2, pages=1024,
                              settings={"silence": "3s"}))
     server = pool["s0"]
-
-    def outdated_image() -> Image | None:
-        pool.await_health()
-        server.pause()
-        image = Image(server)
-        server.resume()
-        for _ in range(2):  # The second tells its partner that it has finished the first.
-            trial.sweep(reads=0)
-        server.pause()
-        if image.fits():
-            return image
-        server.resume()
-        return None
-
-    image = wait_for("an image that can be put back", outdated_image)
+    image = image_from_before(trial, server, sweeps=2)
     for name in DIRECTORIES:
         pool[name].pause()
     image.put_back()
     server.resume()
-    wait_for("s0 to leave", lambda: "has gone back to an old image" in server.log_path.read_text())
+    await_leaving(server)
     for name in DIRECTORIES:
         pool[name].resume()
+    trial.finish()
+
+
+def young_image_resumed(trial: Trial) -> None:
+    """A primary goes back by one write, and is read at once."""
+    pool = trial.start(Shape(servers=2, shards=1, memory=("16MiB",) * 2, pages=1,
+                             settings={"heartbeat": "1s", "silence": "4s"}))
+    server = pool[pool.locate(0)["primary"]]
+    image_from_before(trial, server, sweeps=1).put_back()
+    server.resume()
+    trial.sweep()
+    await_leaving(server)
     trial.finish()
 
 
