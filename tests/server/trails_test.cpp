@@ -108,6 +108,16 @@ TEST_F(RunningImage, AnswersNoAttestedRead) {
   expect_to_have_left();
 }
 
+TEST_F(RunningImage, ReadsUnderNoLeaseWhateverItsReadersClock) {
+  join(pair(kSelf, kSecond, 1));
+  for (int count = 0; count < 3; ++count) {
+    read(client_, 1);
+    EXPECT_TRUE(is_unanswered(client_));
+    anchor(kSecond);
+    EXPECT_EQ(answer(client_).verdict, Verdict::kDone);
+  }
+}
+
 TEST_F(RunningImage, IsNotSuggestedByALateMessage) {
   join(pair(kSelf, kSecond, 1));
   const Footprint early = last_ping().print;
