@@ -1,5 +1,7 @@
 # Rounds: a server that resumes a running image is told so by its peers
 
+[Trails](young-images.md) have since replaced rounds, and closed most of what is left below.
+
 ## The problem
 
 A server's pages are in RAM, so the usual snapshot of its virtual machine has the server running. Resumed, it has the same process, id and epoch, and its backups still vouch for it.

@@ -1,0 +1,62 @@
+# Trails: an image is shown up however young it is
+
+## The problem
+
+[Rounds](running-images.md) told an image only once it was two round trips old. A real server that was put back by one write served the old page. By reading, a younger image could also serve a moved page as zeros, or forget a fence.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep rounds, and hold every acknowledgement for two more round trips | It triples a write. And it is not exact: a late message lets an image climb one round, from where the next looks sound |
+| Count what each peer has received | The image catches up by running, and an acknowledgement of its forgotten write then finishes another |
+| A hash chain over writes | It says nothing of a freeze, a chunk or a fence, so each needs an entry and a rule of its own |
+| The backup sends its version of the page with each read | It covers no grant, no scan and no move |
+| A move's target checks that it remembers every chunk | It needs no message. But a target that has missed views cannot tell a moved range from a new one |
+| A hash of all of a shard's inputs in each write and Ping, which the peer keeps and names | Chosen. A shard is a state machine, so one Ping stands for its whole state |
+
+## The rule
+
+It is the output commit of rollback recovery: **a shard says nothing that others rely on until a peer has a footprint of the state behind it, and it serves only on that peer's fresh word.**
+[The protocol](../docs/internals/protocol/recovery.md#running-images) lists the places. They all wait as a read does, for a grant that was asked for afterwards, so `HeldOutput` is the only new mechanism beside the trail. Rounds are gone.
+
+A write needs no extra wait, since it is its own footprint. But finishing it leaves none, so an image may hold a write that has been acknowledged. Hence a read waits for those that were unfinished when it came.
+
+**Wrong guesses,** all found while designing.
+
+- I took a footprint to show that the backup has the bytes. A write that comes ahead of its epoch is only held, and an image may drop it.
+- I first had the peer just close a link with a foreign trail. The image then suspects the only good replica, and the judge may evict that one.
+- I first held `settled` back until it was anchored. Repairs wait for that field too, so a cut could have stopped them. `unanchored` is a field of its own, which only fences, seals, drops, growths, restarts and settings wait for.
+- A lease by the reader's clock looked harmless, since the revert must end within 25 ms. Nothing promises that it cannot. That change is a commit of its own.
+
+## Costs
+
+These are by counting. None has been timed.
+
+| Where | Cost |
+|---|---|
+| Everywhere | Two multiplications for each event and frame. A lookup among unfinished writes for each read. 8 more bytes in a replicated write, and 4 in an access and an acknowledgement |
+| Only at level 6, on a server that is not on declared bare metal and does not share its peer's kernel | A receipt and a `Publish` each wait for one or two round trips, so pages are frozen for that much longer. A receiver sends up to one Ping for each chunk |
+| | A read of a page with a write under way waits for it. So it fails with `retry` while a backup that is being filled drops that write |
+| | No read lease, even for a reader on bare metal or beside the backup |
+| | A fence, seal or drop takes one more round trip, and waits while a primary is cut off from its backup |
+
+## What is left
+
+Say that the image is of X at time 0, that X ran until time 1, and that Y is the other replica of its pages.
+
+| Run | The sound run that it is like | Could software tell? |
+|---|---|---|
+| 1. X acknowledges or finishes one write, and says nothing else. Y is out of everybody's reach from time 1. X is resumed, and becomes the survivor | X paused at time 0, the write was still on its way to X, and Y crashed at time 1 | **No.** The leader, X and every other server have the same states and inputs in both. Only Y and the writer differ, and the writer may have ended. P2 needs X to serve in the sound run. To differ, a third machine must hear of every write before it is acknowledged |
+| 2. The same, but X had spoken to a third shard before time 1, and the leader has no later count of its heartbeats | None, while that shard is in reach | **Yes.** It tells X at its next message, but X may serve first. A survivor could wait until all of its peers have anchored it, or are evicted. That would slow each failover on virtual machines, and leave run 1 |
+| 3. Both are evicted before they speak, and both come back. X is the survivor, so it is the only source | None | **Yes.** Y's retained replica has the write. A reconciliation could always pull a former replica that is in reach |
+| 4. Y is evicted and has not heard. X is promoted, takes a write and goes back. X, Y and a reader are then cut off from all who know, and X gives Y its word | The three were cut off at time 0, with X paused | **Not those three,** which have the same states and inputs. They could only refuse in both, by asking a third machine at every read. The pool promises reads with no directory |
+| 5. A write is in X's socket or parked at time 0. X finishes it, but nothing that X sends reaches the client. The client's link outlasts the image, which refuses the attempt, and no later attempt succeeds | None | **Yes.** The client is told `retry` for a write that took effect. A refusal could be anchored as `kSealed` is, or else leave the write in doubt. Most refusals are for load or an absent backup, where that costs most |
+
+So the entry stays on the list, for runs 2, 3 and 5. Runs 1 and 4 could go outside the fault model once somebody else has tried to refute them. Nobody has.
+
+Two histories have one hash with a chance of 1 in 2^31. A process that is put back on the kernel which its peer also runs on is told by its trail, but nothing of it is held for an anchor.
+
+## What has run
+
+RUNS
