@@ -32,6 +32,7 @@ Shard shard[3], image;
 byte heard[2], heard_history[2], image_heard[2], image_heard_history[2];
 Message request[2], answer[2], chunk, receipt, attested;
 byte victim, era, writes, acknowledged, owner[WRITES + 1], floor;
+bool is_closed[2]; /* By the backup. */
 bool has_read, is_published, is_fenced, backup_has_heard_since;
 
 #define S shard[me]
@@ -46,9 +47,9 @@ bool has_read, is_published, is_fenced, backup_has_heard_since;
 #endif
 #define IS_OWN(number, h) (number <= S.printed && SAME(S.history[number], h))
 
-inline clear(m) {
-  m.kind = NOTHING; m.number = 0; m.history = 0; m.follows = 0; m.version = 0; m.write = 0; m.heard = 0;
-  m.heard_history = 0
+inline clear(slot) {
+  slot.kind = NOTHING; slot.number = 0; slot.history = 0; slot.follows = 0; slot.version = 0; slot.write = 0; slot.heard = 0;
+  slot.heard_history = 0
 }
 
 inline copy(to, from) {
@@ -63,20 +64,20 @@ inline copy(to, from) {
 
 inline leave(who) { assert(who == victim && era == 2); shard[who].has_left = true }
 
-inline confirm(number, h) {
+inline confirm(named, its_history) {
 #ifdef WITHOUT_CONFIRMING
   skip
 #else
   if
-  :: number < S.confirmed -> skip
-  :: number >= S.confirmed && IS_OWN(number, h) -> S.confirmed = number
+  :: named < S.confirmed -> skip
+  :: named >= S.confirmed && IS_OWN(named, its_history) -> S.confirmed = named
   :: else -> leave(me)
   fi
 #endif
 }
 
-inline extend(k) {
-  request[me].kind = k; request[me].follows = S.history[S.printed];
+inline extend(its_kind) {
+  request[me].kind = its_kind; request[me].follows = S.history[S.printed];
   S.printed++; S.history[S.printed] = HISTORY;
   request[me].number = S.printed; request[me].history = HISTORY
 }
@@ -93,7 +94,7 @@ inline take_request() {
 #ifndef WITHOUT_FOLLOWING
   :: request[me].number <= heard[me] ||
      (request[me].number == heard[me] + 1 && !SAME(request[me].follows, heard_history[me])) ->
-     assert(era == 2)
+     assert(era == 2); is_closed[me] = true
 #endif
   :: else ->
      heard[me] = request[me].number; heard_history[me] = request[me].history;
@@ -127,7 +128,7 @@ inline take_answer() {
 
 inline redial() {
   clear(request[me]); clear(answer[me]);
-  S.is_sent = false; S.is_linked = false;
+  S.is_sent = false; S.is_linked = false; is_closed[me] = false;
   if
 #ifndef WITHOUT_CHECKING_HELLOS
   :: S.confirmed > heard[me] -> leave(BACKUP)
@@ -157,7 +158,7 @@ inline take_read(how) { S.read = how; S.read_at = S.printed; S.read_awaits_write
 inline act() {
   if
   :: d_step { MAY_SEND -> extend(PING) }
-  :: d_step { request[me].kind != NOTHING && answer[me].kind == NOTHING && !B.has_left -> take_request() }
+  :: d_step { request[me].kind != NOTHING && answer[me].kind == NOTHING && !B.has_left && !is_closed[me] -> take_request() }
   :: d_step { answer[me].kind != NOTHING && !S.has_left -> take_answer() }
   :: d_step { !S.has_left && !B.has_left -> redial() }
   /* One read, which is called after the image has been resumed. */
@@ -232,7 +233,8 @@ end_of_loop:
   :: act()
   :: d_step {
        chunk.kind != NOTHING && !S.has_left && !S.holds ->
-       S.version = chunk.version; S.write = chunk.write; S.chunk_history = chunk.history; hold(); clear(chunk)
+       if :: chunk.version > S.version -> S.version = chunk.version; S.write = chunk.write :: else fi;
+       S.chunk_history = chunk.history; hold(); clear(chunk)
      }
   :: d_step {
        S.holds && MAY_SEND_RECEIPT && !S.has_left ->

@@ -35,7 +35,7 @@ class RunningImageTrial final : private FilledPool {
     world_.run_for(50ms);
     const bool moves = random_.percent(50);
     if (moves) {
-      pool_.admin().call({{"command", "drain"}, {"server", random_.pick(pool_.running_servers())->name()}});
+      pool_.admin().call({{"command", "drain"}, {"server", any_server().name()}});
     } else if (random_.percent(50)) {
       std::ranges::for_each(pool_.directories(), &DirectoryProcess::kill);
     }
@@ -53,7 +53,7 @@ class RunningImageTrial final : private FilledPool {
     pool_.restart_directories();
     await_repair();
     // What a backup has lost shows only once it takes over.
-    random_.pick(pool_.running_servers())->computer->paused_until = world_.now() + 2s;
+    any_server().computer->paused_until = world_.now() + 2s;
     world_.run_for(3s);
     await_repair();
   }
@@ -79,6 +79,11 @@ class RunningImageTrial final : private FilledPool {
     pool_.restart_directories();
     await([&] { return victim.id() > id; }, "P1: an old image stays a member");
     await_repair();
+  }
+
+  const Server& any_server() {
+    const std::vector<Server*> servers = pool_.running_servers();
+    return *random_.pick(servers);
   }
 
   void await_repair() {
