@@ -13,10 +13,10 @@ struct PeerHello {
   static constexpr MessageType kType{30};
   ShardId from{};
   ShardId to{};
-  LifeId life{};             ///< The life that handed out both ids.
-  uint64_t process = 0;      ///< From the Member that `to` names.
-  uint64_t own_process = 0;  ///< From the Member that `from` names.
-  Footprint heard;           ///< The last that the sender has had from the receiver.
+  LifeId life{};               ///< The life that handed out both ids.
+  uint64_t process = 0;        ///< From the Member that `to` names.
+  uint64_t own_process = 0;    ///< From the Member that `from` names.
+  Footprint heard;             ///< The last that the sender has had from the receiver.
   std::vector<Stretch> trail;  ///< On a link for writes: Trails::unconfirmed().
 };
 
@@ -89,9 +89,9 @@ struct Pong {
   Duration lease{};
   bool full = false;  ///< The sender has no room for a page that it does not hold yet.
   ClockId clock{};
-  Duration wait{};       ///< How long messages have lately waited for the sender's thread.
-  uint64_t applied = 0;  ///< The index of the sender's latest View.
-  Footprint heard;       ///< As in PeerHello.
+  Duration wait{};        ///< How long messages have lately waited for the sender's thread.
+  uint64_t applied = 0;   ///< The index of the sender's latest View.
+  Footprint heard;        ///< As in PeerHello.
   uint64_t anchored = 0;  ///< The Ping's `applied`.
 };
 
@@ -176,7 +176,7 @@ struct PagesReceived {
   uint32_t pages = 0;
   Receipt receipt{};
   std::vector<uint32_t> lacking;  ///< In answer to Versions: the pages to send, as offsets in `range`.
-  uint32_t history = 0;  ///< In answer to Pages: theirs. Release 0.5.0 sends none.
+  uint32_t history = 0;           ///< In answer to Pages: theirs. Release 0.5.0 sends none.
 };
 
 /// Asks for a transfer of `origin`'s copy of `range`, to merge or mend. It is repeated until the pages come.

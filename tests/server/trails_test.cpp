@@ -163,7 +163,8 @@ TEST_F(RunningImage, IsToldByAHelloThatItHadConfirmedMore) {
 
 TEST_F(RunningImage, IsToldByAHelloThatItHadSaidMore) {
   join(pair(kSecond, kSelf, 1));
-  tell(connect(Role::kServer), PeerHello{.from = kSecond, .to = kSelf, .heard = later_than(last_ping().print)});
+  tell(connect(Role::kServer),
+       PeerHello{.from = kSecond, .to = kSelf, .heard = later_than(last_ping().print)});
   expect_to_have_left();
 }
 

@@ -38,8 +38,8 @@ void Intake::on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes paylo
   if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)
     repairer_.on_merged(chunk.origin, chunk.range);
   if (receipt == Receipt::kFull && chunk.purpose == Purpose::kMerge) repairer_.on_no_room(chunk.range);
-  const PagesReceived answer{
-      chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt, {}, chunk.history};
+  const PagesReceived answer{chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()),
+                             receipt,        {},          chunk.history};
   output_.after(anchor_for(from, chunk), [this, link, answer] { creditor_.acknowledge(link, answer); });
 }
 

@@ -128,7 +128,8 @@ void Partners::request_grant(ShardId shard) {
 bool Partners::needs_anchor(ShardId shard) const {
   const auto it = partners_.find(shard);
   if (it != partners_.end()) return context_.may_go_back(it->second->grant.clock);
-  return context_.table.members.contains(shard) && !context_.table.is_evicted(shard) && context_.may_go_back();
+  return context_.table.members.contains(shard) && !context_.table.is_evicted(shard) &&
+         context_.may_go_back();
 }
 
 bool Partners::has_anchored(ShardId shard, uint64_t pings_before) {

@@ -38,7 +38,7 @@ class Partners {
     Instant asked{};
     Duration length{};
     ClockId clock{};
-    uint64_t applied = 0;  ///< As in Pong.
+    uint64_t applied = 0;   ///< As in Pong.
     uint64_t anchored = 0;  ///< Likewise.
   };
 

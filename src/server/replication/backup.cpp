@@ -54,7 +54,8 @@ bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payl
   if (stored == Stored::kNeedsPage) {
     context_.network.note("patches_did_not_fit");
     gaps_[key] = {write.epoch, write.id};
-    context_.network.pack(link, Replicated{write.id, key, write.epoch, true, context_.trails.heard_from(from)});
+    context_.network.pack(link,
+                          Replicated{write.id, key, write.epoch, true, context_.trails.heard_from(from)});
     return true;
   }
   Sender& primary = primaries_[from];
@@ -127,7 +128,8 @@ void Backup::on_view() {
     return placement == nullptr || placement->epoch != entry.second.epoch;
   });
   for (const Early& early : std::exchange(early_, {})) {
-    if (callers_.hear(early.link) != nullptr && !apply(early.link, early.from, early.write, early.payload, true)) {
+    if (callers_.hear(early.link) != nullptr &&
+        !apply(early.link, early.from, early.write, early.payload, true)) {
       callers_.close(early.link);
     }
   }
