@@ -147,6 +147,17 @@ TEST_F(RunningImage, ReadsAPageOnlyAfterTheWritesThatItMayHaveFinished) {
   EXPECT_EQ(answers.back().message.version, 1);
 }
 
+TEST_F(RunningImage, SendsAWriteAgainWhoseAcknowledgementItHasForgotten) {
+  join(pair(kSelf, kSecond, 1));
+  const Replicate write = start_write(1);
+  for (int beat = 0; beat < 80 && network_.is_open(partner(kSecond)); ++beat) {
+    anchor(kSecond);
+    pass(Settings{}.heartbeat);
+  }
+  ASSERT_FALSE(network_.is_open(partner(kSecond)));
+  EXPECT_EQ(network_.take_one<Replicate>(bulk(kSecond)).id, write.id);
+}
+
 TEST_F(RunningImage, AcknowledgesNoWriteAfterAGap) {
   join(pair(kSecond, kSelf, 1));
   const LinkId primary = connect_primary({Stretch{}});

@@ -85,6 +85,10 @@ class Partners {
   void on_write_sent(ShardId shard);
   /// Times a round trip to the next partner in turn, for the copy budget.
   void probe();
+  /// Replaces the link for writes.
+  void relink(ShardId shard) {
+    if (Partner* partner = reach(shard)) redial(shard, *partner);
+  }
   /// Links to the shard, if there is no link yet.
   void meet(ShardId shard) { std::ignore = reach(shard); }
   /// The number of the latest Ping to anybody.

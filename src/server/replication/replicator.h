@@ -120,10 +120,17 @@ class Replicator {
     const Write* last_change = nullptr;  ///< The last that is not a conflict.
   };
 
+  struct Review {
+    Instant due{};
+    uint64_t writes_before = 0;
+    uint64_t pings_before = 0;
+  };
+
   using Queues = absl::flat_hash_map<PageKey, Queue>;
 
   void on_needs_page(ShardId shard, Write& first);
   void release_to(const Write& last);
+  void relink_if_passed_over();
   void send(Write& write, const Placement& placement);
   void send_to(ShardId shard, Write& write);
   void replicate(ShardId to, const Write& write, Form form, Bytes payload);
@@ -145,6 +152,7 @@ class Replicator {
   Recycler<Write, kMaxUnfinished / 4> blanks_;
   PageBuffer draft_{};
   uint64_t next_id_ = 1;
+  Review review_;
   size_t count_ = 0;
   bool has_damaged_draft_ = false;
 };
