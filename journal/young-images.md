@@ -59,4 +59,25 @@ Two histories have one hash with a chance of 1 in 2^31. A process that is put ba
 
 ## What has run
 
-RUNS
+| Ran | Result |
+|---|---|
+| `running_image.pml`, in three searches | It holds, and fails without each of 11 rules. The move has only two footprints for each shard, since three did not fit in 3 GB. Two early failures were the model's own: a refused link stayed open, and a target took an older page |
+| `server_test`, plain | All 441 pass, with 24 in `trails_test.cpp` |
+| The simulator's `plain`, seeds 1 to 57 | All pass |
+| Its `running-image`, seeds 1 to 114 | 113 pass. **Seed 111 fails:** one page of 32 is not served in 20 s. In the last 40 seeds, 29 shards left as images |
+| Whether every planted bug still applies, and the pinned fields | They do |
+
+**Seed 111 has not been traced.** My guess is an image that holds a write whose acknowledgement the lost future took, on a link that goes on past the gap. The write then never finishes, and reads of its page wait for it.
+d3f1760b sends such a write again. It came after all of those runs, and **has not been compiled.**
+
+These have not run:
+
+- That commit and its test, and seed 111 with it.
+- Every other kind of trial, `upgrade` among them, any number of seeds that counts, and the `sim_*` tests. `tests/sim/branches.txt` has three new names, and `seeds.txt` is not recorded again.
+- The directory's and the client's unit tests, with the new `Clients.AFenceWaitsUntilNoImageCouldForgetIt`, which is not compiled either. Nor are the runtime, the programs, the benchmarks or the fuzzers.
+- Any planted bug, so no new test of the code has been seen to fail without its rule. Five are new or rewritten. `trust-own-clock` and `lease-on-clocks-that-stop` have moved to the unit tests, since those rules are redundant at level 6.
+- Any real process: `young_image_resumed`, which replaces the open bug's case, `running_image_resumed`, whose setup it now shares, and an upgrade from 0.5.0.
+- Sanitizers, lint, `bench-counts` and any timing.
+- A second reader's check that `RunningImage.*` is as strict as `OldImage.*`, which it replaces.
+
+The model leaves out backfills, reconciliations, writes that come ahead of their epoch, seals, evictions, and hellos that come late. The trial has no fence or seal.
