@@ -220,6 +220,15 @@ TEST_F(RunningImage, CannotForgetThatItAskedToPublish) {
   EXPECT_EQ(network_.take_one<Publish>(directory()).range, kRun);
 }
 
+TEST_F(RunningImage, AsksToPublishNothingOfAMoveThatEndedBeforeItsAnchor) {
+  join(moving(kSelf, kThird));
+  anchor(kSecond);
+  confirm_pages(kThird);
+  change(kRun, pair(kSelf, kSecond, 3));
+  anchor(kSecond);
+  EXPECT_TRUE(network_.take<Publish>(directory()).empty());
+}
+
 TEST_F(RunningImage, CostsNothingBesideABackupOnTheSameKernel) {
   join(moving(kSelf, kThird));
   anchor(kSecond, ClockId{1});

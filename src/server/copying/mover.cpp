@@ -73,7 +73,13 @@ void Mover::publish_received(Move& move, bool on_beat) {
 void Mover::publish(const Move& move, Range slice) {
   POOL_CHECK(!parts_.replicator.any_in(slice), "the slice from {} would be published with a write unfinished",
              slice.first);
-  parts_.output.tell_directory(Publish{slice, move.intent.since, context_.now}, move.intent.backup);
+  parts_.output.after_for_directory(move.intent.backup, kNoShard, [this, slice, since = move.intent.since] {
+    // The move may have been cancelled meanwhile, and its pages thawed.
+    const auto asks = [&](const Move& now) {
+      return now.intent.since == since && now.asked().overlaps(slice);
+    };
+    if (std::ranges::any_of(moves_, asks)) parts_.directory.send(Publish{slice, since, context_.now});
+  });
 }
 
 // The slices that it has asked to publish stay frozen. The directory hears of those first, and cancels the

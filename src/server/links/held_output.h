@@ -26,15 +26,20 @@ class HeldOutput {
     context_.turn_by(context_.now);
   }
 
-  /// As DirectoryLink::send(), after both peers. It is lost with the present link, so that it overtakes
-  /// nothing that is sent again on the next.
+  /// The same after both peers, for what goes to the directory. It is lost with the present link, so that it
+  /// overtakes nothing that is sent again on the next.
+  template <typename Say>
+  void after_for_directory(ShardId peer, ShardId other, Say say) {
+    if (!directory_.joined()) return;
+    const auto say_on_link = [this, say, link = directory_.link()] {
+      if (directory_.link() == link) say();
+    };
+    after(peer, [this, other, say_on_link] { after(other, say_on_link); });
+  }
+
   template <typename Message>
   void tell_directory(const Message& message, ShardId peer, ShardId other = kNoShard) {
-    if (!directory_.joined()) return;
-    const auto send = [this, message, link = directory_.link()] {
-      if (directory_.link() == link) directory_.send(message);
-    };
-    after(peer, [this, other, send] { after(other, send); });
+    after_for_directory(peer, other, [this, message] { directory_.send(message); });
   }
 
   void on_turn();
