@@ -206,7 +206,7 @@ TEST_F(RunningImage, CannotLackAWriteThatCameAheadOfTheTable) {
   const LinkId primary = connect_primary({Stretch{}});
   replicate(primary, 1, {1, 5}, 0, 2);
   change(kRun, pair(kSecond, kSelf, 2));
-  EXPECT_TRUE(network_.take<Replicated>(primary).empty());
+  ASSERT_TRUE(network_.take<Replicated>(primary).empty());
   anchor(kSecond);
   EXPECT_EQ(network_.take_one<Replicated>(primary).id, 1);
 }
