@@ -29,7 +29,7 @@ def image_from_before(trial: Trial, server: Process, sweeps: int) -> Image:
 
 
 def await_leaving(server: Process) -> None:
-    wait_for(f"{server.name} to leave", lambda: "has gone back to an old image" in server.log_path.read_text())
+    wait_for(f"{server.name} to leave", lambda: "gone back to an old image" in server.log_path.read_text())
 
 
 def running_image_resumed(trial: Trial) -> None:

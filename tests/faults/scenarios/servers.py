@@ -25,8 +25,10 @@ def depose_beside_a_reader(trial: Trial, pause: bool, pause_reader: bool = False
     primary = pool.locate(0)["primary"]
     writer = trial.load("h1", hot=[0])
     if not pause_reader:
-        # In virtual machines, only a reader that shares the backup's clock is served under a lease.
-        os.environ["SHARED_CLOCK"] = trial.network.path_of(pool.locate(0)["backup"])
+        # The best case for a lease: the reader shares the backup's clock, and cannot read through it.
+        backup = pool.locate(0)["backup"]
+        os.environ["SHARED_CLOCK"] = trial.network.path_of(backup)
+        trial.network.cut(["h9"], [backup])
     reader = trial.load("h9", "--reads", 1, "--hot-share", 1, "--rate", 500, hot=[0],
                         stopping_clock=True)
     os.environ.pop("SHARED_CLOCK", None)
