@@ -22,11 +22,13 @@ It is the output commit of rollback recovery: **a shard says nothing that others
 
 A write needs no extra wait, since it is its own footprint. But finishing it leaves none, so an image may hold a write that has been acknowledged. Hence a read waits for those that were unfinished when it came.
 
-**Wrong guesses,** all found while designing.
+**Wrong guesses.**
 
 - I took a footprint to show that the backup has the bytes. A write that comes ahead of its epoch is only held, and an image may drop it.
 - I first had the peer just close a link with a foreign trail. The image then suspects the only good replica, and the judge may evict that one.
 - I first held `settled` back until it was anchored. Repairs wait for that field too, so a cut could have stopped them. `unanchored` is a field of its own, which only fences, seals, drops, growths, restarts and settings wait for.
+- I took a held `Publish` for one that is late on the wire. But its move can be cancelled meanwhile, and its pages served again. The directory ignores it, yet the simulator's check of a move's order failed in 7 seeds of 2,000. It is now dropped.
+- I took it that an image either leaves or has missed nothing. In seed 111 of `running-image` it had missed only the acknowledgement of write 84, on a link that went on. It had said nothing since, so it stayed, and reads of that page waited for the write for ever. Such a write is now sent again.
 - A lease by the reader's clock looked harmless, since the revert must end within 25 ms. Nothing promises that it cannot. That change is a commit of its own.
 
 ## Costs
@@ -47,13 +49,22 @@ Say that the image is of X at time 0, that X ran until time 1, and that Y is the
 
 | Run | The sound run that it is like | Could software tell? |
 |---|---|---|
-| 1. X acknowledges or finishes one write, and says nothing else. Y is out of everybody's reach from time 1. X is resumed, and becomes the survivor | X paused at time 0, the write was still on its way to X, and Y crashed at time 1 | **No.** The leader, X and every other server have the same states and inputs in both. Only Y and the writer differ, and the writer may have ended. P2 needs X to serve in the sound run. To differ, a third machine must hear of every write before it is acknowledged |
+| 1. X acknowledges or finishes one write, and says nothing else. Y is out of everybody's reach from time 1. X is resumed, and becomes the survivor | X paused at time 0, the write was still on its way to X, and Y crashed at time 1 | **Only with a third witness of each write.** The leader, X and every other server have the same states and inputs in both, and P2 needs X to serve in the sound run. A third machine that hears of every write before it is acknowledged would tell them apart |
 | 2. The same, but X had spoken to a third shard before time 1, and the leader has no later count of its heartbeats | None, while that shard is in reach | **Yes.** It tells X at its next message, but X may serve first. A survivor could wait until all of its peers have anchored it, or are evicted. That would slow each failover on virtual machines, and leave run 1 |
 | 3. Both are evicted before they speak, and both come back. X is the survivor, so it is the only source | None | **Yes.** Y's retained replica has the write. A reconciliation could always pull a former replica that is in reach |
-| 4. Y is evicted and has not heard. X is promoted, takes a write and goes back. X, Y and a reader are then cut off from all who know, and X gives Y its word | The three were cut off at time 0, with X paused | **Not those three,** which have the same states and inputs. They could only refuse in both, by asking a third machine at every read. The pool promises reads with no directory |
-| 5. A write is in X's socket or parked at time 0. X finishes it, but nothing that X sends reaches the client. The client's link outlasts the image, which refuses the attempt, and no later attempt succeeds | None | **Yes.** The client is told `retry` for a write that took effect. A refusal could be anchored as `kSealed` is, or else leave the write in doubt. Most refusals are for load or an absent backup, where that costs most |
+| 4. Y is evicted and has not heard. X is promoted, takes a write and goes back. X, Y and a reader are then cut off from all who know, and X gives Y its word | The three were cut off at time 0, with X paused | **Not those three,** which have the same states and inputs. But they could refuse in both, by asking a third server at every read, and the promises allow that of a minority that is cut off |
+| 5. A write is in X's socket or parked at time 0. One history of X orders it and the other refuses it, and the client hears only the refusal. Either the client's link outlasts the image and no later attempt succeeds in time, or X refused first and sent Y nothing before time 1 | None | **Yes.** The client is told `retry` for a write that takes effect. This alone needs no second fault |
 
-So the entry stays on the list, for runs 2, 3 and 5. Runs 1 and 4 could go outside the fault model once somebody else has tried to refute them. Nobody has.
+I had argued that runs 1 and 4 are beyond software. A second model refuted both, as the last column now says: each is a cost that this design does not pay. So all five stay on the list. They were found by reading, and no seed or real process has shown one.
+
+No small rule closes any of the others:
+
+| Run | Rule | Why it is not built |
+|---|---|---|
+| 2 | A survivor serves only once all of its peers have anchored it, or are evicted | Each failover on virtual machines would wait for the slowest of a hundred shards, and for a second eviction if one is down. Run 1 is left |
+| 3 | A reconciliation also pulls a former replica that is in reach | It only wins a race: if X is back first, this is run 1. To wait for Y as well would end the promise that a crash beside a pause needs no operator |
+| 5 | Hold each refusal of a write for the backup's anchor, as `kSealed` is | Most refusals are for load or for an absent backup. The first would then wait in the queue that they are meant to shorten, and the second could not be given at all |
+| 5 | A virtual machine's refusal leaves the write in doubt | It is a few lines. But every write that fails there would be `in_doubt` where it was `retry`, which programs of 0.5.0 tell apart |
 
 Two histories have one hash with a chance of 1 in 2^31. A process that is put back on the kernel which its peer also runs on is told by its trail, but nothing of it is held for an anchor.
 
