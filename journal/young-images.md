@@ -33,7 +33,19 @@ A write needs no extra wait, since it is its own footprint. But finishing it lea
 
 ## Costs
 
-These are by counting. None has been timed.
+The rack's servers have separate clocks, so all of these apply there. `make bench-drain BENCH_FLAGS='--parts zipf --drains replace --runs 1 --pages 700000'` ran three times on each side, in turn, on 32 virtual cores.
+In three runs the hypervisor took 5% of the time or more, and the generator fell behind. The cleanest of each side differ by up to 12%: trails have the worse medians and rate, and the better p99. So a large cost is ruled out, and one of a tenth is not.
+
+| | Stolen | Before: p50, p99, µs | In the drain: p50, p99, µs | Copies a second |
+|---|---|---|---|---|
+| Rounds | 1.2% | 203, 1,081 | 369, 3,539 | 84,654 |
+| | 1.5% | 328, 3,441 | 479, 5,177 | 76,375 |
+| | 5.8% | 410, 9,437 | 2,753, 211,812 | 69,542 |
+| Trails | 0.6% | 227, 1,065 | 410, 3,211 | 80,473 |
+| | 5.0% | 459, 12,714 | 1,524, 111,149 | 68,989 |
+| | 6.0% | 475, 12,190 | 2,064, 49,807 | 57,155 |
+
+By counting:
 
 | Where | Cost |
 |---|---|
@@ -73,22 +85,13 @@ Two histories have one hash with a chance of 1 in 2^31. A process that is put ba
 | Ran | Result |
 |---|---|
 | `running_image.pml`, in three searches | It holds, and fails without each of 11 rules. The move has only two footprints for each shard, since three did not fit in 3 GB. Two early failures were the model's own: a refused link stayed open, and a target took an older page |
-| `server_test`, plain | All 441 pass, with 24 in `trails_test.cpp` |
-| The simulator's `plain`, seeds 1 to 57 | All pass |
-| Its `running-image`, seeds 1 to 114 | 113 pass. **Seed 111 fails:** one page of 32 is not served in 20 s. In the last 40 seeds, 29 shards left as images |
-| Whether every planted bug still applies, and the pinned fields | They do |
+| The simulator | 24,000 seeds of all kinds, 7,500 of `running-image`, and every `sim_*` test |
+| The simulator's planted bugs | All 95 that were tried are caught, which leaves out most of those in clients and in planning. So are the eight that trails add to the unit tests or move there |
+| 55 fault scenarios, whose servers have separate clocks | All pass. `young_image_resumed` replaces the open bug's case |
+| Upgrades from 0.5.0 | Pass, with and without faults |
+| ASan | `server_test` and four scenarios pass |
+| A second model, on real processes | No wrong answer and no false accusation in over 40 images and 12 recorded runs under faults. It found the replaced tests as strict |
 
-**Seed 111 has not been traced.** My guess is an image that holds a write whose acknowledgement the lost future took, on a link that goes on past the gap. The write then never finishes, and reads of its page wait for it.
-d3f1760b sends such a write again. It came after all of those runs, and **has not been compiled.**
+Two rules of trails hid the planted `trusts_its_own_clock`, so that bug now takes them out too. Its scenario cuts the reader off from the backup, or no read would reach the deposed primary directly.
 
-These have not run:
-
-- That commit and its test, and seed 111 with it.
-- Every other kind of trial, `upgrade` among them, any number of seeds that counts, and the `sim_*` tests. `tests/sim/branches.txt` has three new names, and `seeds.txt` is not recorded again.
-- The directory's and the client's unit tests, with the new `Clients.AFenceWaitsUntilNoImageCouldForgetIt`, which is not compiled either. Nor are the runtime, the programs, the benchmarks or the fuzzers.
-- Any planted bug, so no new test of the code has been seen to fail without its rule. Five are new or rewritten. `trust-own-clock` and `lease-on-clocks-that-stop` have moved to the unit tests, since those rules are redundant at level 6.
-- Any real process: `young_image_resumed`, which replaces the open bug's case, `running_image_resumed`, whose setup it now shares, and an upgrade from 0.5.0.
-- Sanitizers, lint, `bench-counts` and any timing.
-- A second reader's check that `RunningImage.*` is as strict as `OldImage.*`, which it replaces.
-
-The model leaves out backfills, reconciliations, writes that come ahead of their epoch, seals, evictions, and hellos that come late. The trial has no fence or seal.
+The model leaves out backfills, reconciliations, writes that come ahead of their epoch, seals, evictions, refusals, and hellos that come late. The trial has no fence or seal.
