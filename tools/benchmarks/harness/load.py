@@ -65,6 +65,16 @@ class Result:
             counts.update(dict(piece[series]))
         return Window(counts, end - start)
 
+    def describe_failures(self) -> str:
+        report = self.report
+        due = [i * report["slice_s"] for i, piece in enumerate(report["slices"]) if piece["failed"]]
+        when = f"were due from {due[0]:.2f} to {due[-1]:.2f} s" if due else "were in the fill"
+        longest = max(report[kind]["max_us"] for kind in ("reads", "writes"))
+        return (f"failed: {report['failed']} accesses of a load of {report['accesses_per_s']:.0f} a second, "
+                f"which {when} of {report['duration_s']:.1f}. {report['dropped']} found their client full. "
+                f"The longest wait was {longest / 1000:.0f} ms, and the generator ran up to "
+                f"{report['late']['max_us'] / 1000:.0f} ms late. Tries: {report['statuses']}")
+
     def timeline(
         self, series: str, share: float, start: float, step_s: float = 0.1
     ) -> list[tuple[float, float]]:
@@ -93,6 +103,8 @@ class Load:
             raise processes.Failure(f"the generator ended with code {self.process.returncode} and no results")
         result = Result(json.loads(self.output.read_text()))
         totals.update(wrong=result.report["wrong"], failed=0 if may_fail else result.report["failed"])
+        if result.report["failed"] and not may_fail:
+            print(result.describe_failures())
         late_us = result.report["late"]["p99_us"]
         if late_us > NOTABLE_LATENESS_US:
             print(f"note: the generator ran {late_us:.0f} us late at p99, so it was short of CPU")
