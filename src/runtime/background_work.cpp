@@ -1,5 +1,6 @@
 #include "runtime/background_work.h"
 
+#include "base/trial.h"
 namespace pagepool {
 
 ReservedShare BackgroundWork::reservation() const {
@@ -26,8 +27,12 @@ void BackgroundWork::take_owed() {
 }
 
 void BackgroundWork::step(Leeway leeway) {
-  links_.read_bulk_chunk();
-  schedule_.run_turns(leeway);
+  static thread_local bool has_read = false;
+  const bool splits = trial::option(6) != 0 && leeway == Leeway::kLull;
+  const bool reads = !splits || (!has_read && links_.has_bulk_input());
+  has_read = reads;
+  if (reads) links_.read_bulk_chunk();
+  if (!splits || !reads) schedule_.run_turns(leeway);
   links_.flush();
   if (leeway == Leeway::kReserved && !is_ready()) links_.look_for_bulk_input();
   debt_.on_step(leeway, take_span(), is_ready());

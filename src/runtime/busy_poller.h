@@ -7,6 +7,7 @@
 #include "runtime/shyness.h"
 #include "runtime/system.h"
 
+#include "base/trial.h"
 namespace pagepool {
 
 /// Decides between polling and sleeping. Waking a core costs the sender and the sleeper more than serving a
@@ -14,13 +15,14 @@ namespace pagepool {
 class BusyPoller {
  public:
   explicit BusyPoller(Duration limit, Shyness::Rule rule = Shyness::kOfDaemon)
-      : limit_(limit), usual_gap_(limit), shyness_(rule) {}
+      : limit_(limit), usual_gap_(limit), shy_(rule), bold_({rule.calm, rule.first_rest, rule.last_rest, rule.longest_rest, 500us}) {}
 
   /// Returns once `look(timeout)` has found something, or at `until`.
   template <typename Look>
   void wait(Instant until, Look look) {
     const Instant start = clock_now();
     if (until <= start) return void(look(Duration{}));
+    Shyness& shyness_ = trial::option(1) != 0 ? bold_ : shy_;
     Instant now = start;
     bool found = false;
     if (usual_gap_ < limit_ / 2) {
@@ -42,7 +44,8 @@ class BusyPoller {
  private:
   Duration limit_;
   Duration usual_gap_;
-  Shyness shyness_;
+  Shyness shy_;
+  Shyness bold_;
 };
 
 }  // namespace pagepool

@@ -10,6 +10,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 
 from harness import agents, drain, load, machine, processes, program, rack, stalls
+from harness import trial
 from harness.pool import REGION, Pool, empty_pool
 from harness.program import Figures
 
@@ -124,20 +125,29 @@ def run_once(pool: Pool, traffic: str, kind: str, arguments: argparse.Namespace)
             sleepers = stack.enter_context(load.under_load(pool, few, pool.cores.control[:1]))
         clients = stack.enter_context(load.under_load(pool, options, cores))
         commits = 0
+        turns = []
 
         def run_drain() -> None:
             nonlocal commits
             if sleepers:
                 sleepers.process.send_signal(signal.SIGSTOP)
             before = pool.commits()
-            empty_it(pool, shlex.split(arguments.drain))
+            with trial.varying() as made:
+                empty_it(pool, shlex.split(arguments.drain))
+            turns.extend(made)
             commits = pool.commits() - before
 
         measured = drain.measure(pool, clients, run_drain)
         if sleepers:
             sleepers.process.send_signal(signal.SIGCONT)
             sleepers.stop(may_fail=True)
-        looped = replace(measured, result=loop.stop()).latency("all") if loop else None
+        trial.report(measured.result, turns, "watched")
+        looped = None
+        if loop:
+            chain = loop.stop()
+            looped = replace(measured, result=chain).latency("all")
+            print("@ chain", round(looped["accesses_per_s_before"]), looped["p50_us_before"], looped["p99_us_before"])
+            trial.report(chain, turns, "all")
     copies = pool.pages_sent() - sent_before
     shrinks = kind in ("others", "two")
     watched, late = measured.latency("watched", shrinks), measured.latency("late")
@@ -209,4 +219,5 @@ if __name__ == "__main__":
     chosen = parser.parse_args()
     if chosen.link != "loopback":
         rack.enter_namespaces()
+    trial.start()
     program.main("drain", lambda: measure(chosen), ("valid", *HEADLINES))

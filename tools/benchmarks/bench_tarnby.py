@@ -14,6 +14,7 @@ from functools import partial
 from typing import Optional
 
 from harness import agents, crowd, load, machine, processes, program, rack, slots, tarnby, verdicts
+from harness import trial
 from harness.machine import PAGE_BYTES
 from harness.pool import REGION
 from harness.program import Figures
@@ -41,7 +42,7 @@ class Slice:
     def observing(self, server: str) -> Iterator[load.Load]:
         """One machine has cores of its own, as every real one does, so its waits are the pool's doing."""
         options = {"hosts": self.shape.guests, "threads": 1, "rate": self.shape.rate * tarnby.OBSERVER_SHARE,
-                   "watch": server, "spin": self.seats.apart, "pin": self.seats.apart, "slice": "20ms",
+                   "watch": server, "spin": self.seats.apart, "pin": self.seats.apart, "slice": "10ms",
                    "filled": True, "sole_writer": True}
         with agents.on_machine(OBSERVER), load.launched(self.pool, options, self.seats.observer) as observer:
             observer.await_line("running")
@@ -53,12 +54,15 @@ class Slice:
         with self.observing(server) as observer:
             before = self.counts()
             start = time.monotonic()
-            found = event() or {}
+            with trial.varying() as turns:
+                found = event() or {}
             end = time.monotonic()
             rises = (now - before.get(name, now) for name, now in self.counts().items())
             counted = sum(rises, Counter[str]())
             time.sleep(verdicts.AFTER_S)
             result = observer.stop()
+        trial.report(result, turns, "watched")
+        print("@ first second", result.window("all", result.start, result.start + 1).quantile_us(1))
         return {**verdicts.waits(result, start, end), **verdicts.extra_work(counted), **found}, result
 
     def observe(self, server: str, event: Callable[[], Optional[Figures]]) -> Figures:
@@ -240,7 +244,7 @@ def measure(arguments: argparse.Namespace) -> Figures:
         status = bed.pool.status()
         setup = {**asdict(shape), "clients": status["hosts"], "setup_s": start - began}
         program.show("shape", setup)
-        parts = run_parts(bed, [name for name in PARTS if name in arguments.parts])
+        parts = run_parts(bed, arguments.parts)
         end = time.monotonic()
         guest_cores = (processes.cpu_seconds(bed.crowd.guest_pids()) - used) / (end - start)
         stolen = (machine.stolen_seconds() - stolen) / (end - start) / (os.cpu_count() or 1)
@@ -270,6 +274,7 @@ if __name__ == "__main__":
     parser.add_argument("--drain", default="", help="their other options, as in --drain='--batch 64'")
     chosen = parser.parse_args()
     rack.enter_namespaces(as_root=chosen.offload)
+    trial.start()
     program.main("tarnby", lambda: measure(chosen),
                  ("false_evictions", "shape", *PARTS, "direct", "guests", "stolen", "valid"),
                  ["false_evictions"])

@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 
+#include "base/trial.h"
 namespace pagepool {
 namespace {
 
@@ -284,6 +285,7 @@ bool Transfers::send_chunk(Transfer& transfer) {
   auto out = payload.begin();
   for (const Bytes data : chunk_data_) out = std::copy(data.begin(), data.end(), out);
 
+  __atomic_fetch_add(&trial::words()[64], chunk_data_.size(), __ATOMIC_RELAXED);
   context_.counters.copy_bytes_out += payload.size();
   transfer.last_chunk_ = transfer.last_progress_ = context_.now;
   transfer.sent_to_ = range.end;

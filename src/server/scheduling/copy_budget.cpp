@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "server/scheduling/reservations.h"
 
+#include "base/trial.h"
 namespace pagepool {
 namespace {
 
@@ -76,6 +77,7 @@ double CopyBudget::pace_of(const Lane& lane, Claim claim) const {
 /// On a long route a chunk may take as long as a round trip does.
 uint32_t CopyBudget::chunk_pages(double pace, Priority priority) const {
   const Duration own = is_serving(foreground_reading_.time) ? kChunkTimes.at(raw(priority)) : kIdleChunkTime;
+  if (trial::option(7) != 0) return static_cast<uint32_t>(trial::option(7));
   const Duration length = std::max(own, gauge_.calm_round_trip());
   const double pages = std::max(pace, steering_.allowed()) * seconds(length);
   return static_cast<uint32_t>(std::clamp<double>(pages, 1, kMostChunkPages));
