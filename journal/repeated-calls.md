@@ -20,8 +20,10 @@ A program that drops a failed access and goes on to another page is not slowed. 
 The first repeat is never held back. A program that waits 5 s, mends something and tries once more expects that try to be sent.
 
 The first version went on with all of the old call's pauses, and paused after any attempt without an answer. That slowed the backlog after a failover: the longest wait after a stop rose from 321 to 380 ms in `sim_failover`,
-and from 569 to 1,119 in `sim_overload`, and both failed. Now earlier calls count only beyond the 300 ms that a failover takes, and an attempt that is still in a queue keeps its place instead.
+and from 569 to 1,119 in `sim_overload`, and both failed. Now earlier calls count only beyond the 300 ms that a failover takes.
 The second of those had another cause too: a call that was woken, and then ended unsent, left its old pause of a second to the next.
+
+The second version still paused after an attempt that a shard had put aside unanswered. That broke `Overload.TimeoutsAloneHoldNothingBack`, and we at first changed the test to use new pages. The test was right to stay, so the pause went.
 
 ## Figures
 
@@ -32,10 +34,12 @@ Simulated, with every link between servers cut, and half of the clients behind a
 | Attempts a second that reach a shard, for each waiting access | 10.0 | 1.0 |
 | From the end of the cuts until no call fails | 100 ms | 200 ms |
 
-Those refusals stand. One that does not, or an attempt that gets no answer, is repeated twice a second.
+Those refusals stand. One that does not is repeated twice a second.
 
 **It costs** such an access up to an eighth more of a long wait, and at most 500 ms, since nobody tells it when the trouble is over. It has not been measured on machines that are short of packets.
 
 ## What is left
+
+A write that waits unanswered for a slow backup is still sent again with each call.
 
 Any change of a client's routes wakes all its paused accesses, and an agent passes that on to each proxied client whose refusal stood. Where links keep failing, that is polling again.

@@ -134,7 +134,6 @@ TEST_F(Overload, TimeoutsAloneHoldNothingBack) {
     for (Request& read : reads) submit(read);
     EXPECT_EQ(network.take<Access>(link(kA)).size(), reads.size());
     pass(100ms);
-    for (Request& read : reads) read.page += reads.size();
   }
 }
 
@@ -146,20 +145,15 @@ class Repeats : public Overload {
     tell(directory(), Members{.format_level = kLevel6});
   }
 
-  /// Returns how many attempts that makes. Each gets `refusal`, or with none is passed by a later read.
-  int repeat_for(Duration span, std::optional<Answer> refusal) {
+  /// Returns how many attempts that makes. Each gets `refusal`.
+  int repeat_for(Duration span, Answer refusal) {
     int tries = 0;
     for (const Instant end = now + span; now < end; pass(1ms)) {
       if (write.status != Status::in_flight) submit(write);
       for (const auto& sent : network.take<Access>(link(kA))) {
         ++tries;
-        if (refusal) {
-          refusal->tag = sent.message.tag;
-          tell(link(kA), *refusal);
-        } else {
-          pass(1ms);
-          learn(kNoLimit);
-        }
+        refusal.tag = sent.message.tag;
+        tell(link(kA), refusal);
       }
     }
     return tries;
@@ -177,12 +171,6 @@ class Repeats : public Overload {
 TEST_F(Repeats, ThinOutWhileTheyAreRefused) {
   repeat_for(6s, Answer{.verdict = Verdict::kBusy});
   EXPECT_NEAR(repeat_for(5s, Answer{.verdict = Verdict::kBusy}), 10, 1);
-}
-
-TEST_F(Repeats, ThinOutWithNoAnswerOnlyOnceTheyHaveOutlastedAFailover) {
-  EXPECT_EQ(repeat_for(290ms, std::nullopt), 4);
-  repeat_for(6s, std::nullopt);
-  EXPECT_NEAR(repeat_for(5s, std::nullopt), 9, 1);
 }
 
 TEST_F(Repeats, EndUnsentAsTheLastAttemptDidAndHoldBackNoOtherAccess) {
@@ -213,9 +201,8 @@ TEST_F(Repeats, AreSentAtOnceIfTheShardSaidSoTooLateForTheLastOne) {
 }
 
 TEST_F(Repeats, AreNotHeldBackTheFirstTime) {
-  write.timeout = 5s;
   submit(write);
-  std::ignore = access_at(kA);
+  tell(link(kA), Answer{.tag = access_at(kA).tag, .verdict = Verdict::kUnavailable, .stands = true});
   while (write.status == Status::in_flight) pass(1ms);
   submit(write);
   EXPECT_FALSE(quiet(kA));

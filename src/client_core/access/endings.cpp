@@ -17,9 +17,8 @@ void Endings::time_out(Slot slot, Instant now) {
   const Flight& flight = flights_[slot];
   ShardLink* link = flight.state == Flight::State::kSent ? shards_.find(flight.attempt.link) : nullptr;
   if (link != nullptr) link->allowance.on_given_up(flight.attempt.ticket);
-  const bool is_put_aside = link != nullptr && link->allowance.has_passed(flight.attempt.ticket);
-  if (!is_put_aside) waits_.keep_place(slot, now);
-  waits_.keep_backoff(slot, is_put_aside, now);
+  if (link == nullptr || !link->allowance.has_passed(flight.attempt.ticket)) waits_.keep_place(slot, now);
+  waits_.keep_backoff(slot, now);
   finish(slot, flight.may_have_landed() ? Status::in_doubt : flight.failure, now);
 }
 

@@ -22,12 +22,9 @@ void Waits::pause_for(Slot slot, Duration length, Instant now) {
   flights_.set_due(slot, std::min(end, flight.deadline));
 }
 
-void Waits::keep_backoff(Slot slot, bool is_put_aside, Instant now) {
-  Flight& flight = flights_[slot];
+void Waits::keep_backoff(Slot slot, Instant now) {
+  const Flight& flight = flights_[slot];
   if (flight.state == Flight::State::kQueued) return;
-  // One that is still in a queue is held back by its link's allowance, and keeps its place.
-  if (is_put_aside)
-    flight.backoff.pause_until(now + flight.backoff.take_late_pause(now - flight.attempt.ticket.sent));
   backoffs_.keep({flight.key, flight.writes()}, {flight.backoff, flight.failure}, now);
 }
 

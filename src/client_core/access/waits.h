@@ -33,9 +33,8 @@ class Waits {
   void keep_place(Slot slot, Instant now) {
     if (const Flight& flight = flights_[slot]; flight.place != 0) kept_.keep(flight.key, flight.place, now);
   }
-  /// It has run out of time. The next call for its page goes on with its pauses. `is_put_aside` if its
-  /// attempt has no answer, though a later one has.
-  void keep_backoff(Slot slot, bool is_put_aside, Instant now);
+  /// It has run out of time. The next call for its page goes on with its pauses.
+  void keep_backoff(Slot slot, Instant now);
   /// Before a call's first attempt. True if it repeats one whose pause has yet to end, and now waits for
   /// that.
   [[nodiscard]] bool holds_repeat(Slot slot, Instant now) {

@@ -82,7 +82,7 @@ TEST_F(SlowPool, ServersThatStarveInTurnAreSoonLeftAloneButACrashIsNot) {
   const uint64_t failed_later = starve_in_turn(12);
   fmt::print("{} and {} evictions, {} and {} calls fail\n", at_first, evictions() - at_first, failed,
              failed_later);
-  EXPECT_LE(evictions() - at_first, 2U);
+  EXPECT_LE(evictions() - at_first, 1U);
 
   const uint64_t before = evictions();
   pool.stop(pool.servers().front(), Server::State::kKilled);
