@@ -36,7 +36,8 @@ Simulated, with every link between servers cut, and half of the clients behind a
 
 Those refusals stand. One that does not is repeated twice a second.
 
-**It costs** such an access up to an eighth more of a long wait, and at most 500 ms, since nobody tells it when the trouble is over. It has not been measured on machines that are short of packets.
+**It costs** such an access up to an eighth more of a long wait, and at most 500 ms, since nobody tells it when the trouble is over. The pauses belong to the page and not to the caller,
+so another thread of the same client that uses the page within those 50 ms inherits them: up to 500 ms, or a second after a refusal that stands. None of this has been measured on machines that are short of packets.
 
 ## What is left
 
