@@ -134,8 +134,9 @@ TEST(Regions, ExpireOnlyIfToldToAndEvenAfterAChangeOfLeader) {
 }
 
 TEST(Top, NamesTheServerThatHurtsTheJobsAndTheHotPage) {
+  // Among four, a server that is stopped again and again would be throttled, and hand its pages over.
   const LocalPool pool(
-      {"--servers", "4", "--memory", "256MiB", "--set", "read_lease=2s", "--set", "silence=10s"});
+      {"--servers", "3", "--memory", "256MiB", "--set", "read_lease=2s", "--set", "silence=10s"});
   pool.json({"rebalance", "--off"});
   Client busy({.config = pool.config(), .name = "greedy-17", .timeout = 30s});
   Client light({.config = pool.config(), .name = "light", .timeout = 30s});
