@@ -7,4 +7,4 @@ The directory charges a sampled wait to the server that is primary when the clie
 
 **Fix.** The test has three servers, among which none is ever throttled. Its assertions are the same.
 
-So `top` can charge a server with up to one report's waits from just before it became primary. To end that, each sample would have to name its server.
+`top` still charges a server with the waits from just before it became primary, which is listed as `top-blames-the-new-primary`. To end that, each sample would have to name its server.
