@@ -54,6 +54,12 @@ A first trial of the prefetch showed nothing, because the library had failed to 
 
 The last walk is about two fifths of the tasks' CPU. Each unitig is walked from both ends, each step checks a KiB for its 64 bytes, and each task fills a cache of its own. To walk once, walkers would have to meet by claims, which a sealed table cannot take.
 
+On a quiet machine, with 20x reads, the job then took 9.1 to 9.4 s without clipping and 10.4 to 11.7 with it. BCALM took 8.7 to 10.0. So it is level on BCALM's work, and misses the target with clipping by about a seventh.
+Its tasks used 20 to 21 CPU seconds there, and BCALM 27 to 31. But the pool shares the tasks' four cores.
+
+The same runs showed a cost that the busy ones had hidden: `count_kmers` and the seal took 3.39 to 3.69 s, against 2.80 to 3.29 in release 0.5.0. Its tasks used 1.3 to 2.2 s more user time.
+The likely cause is that each of the eight now digests all the reads before it adds any, so that another sample is refused. That was not timed apart from the library's changes.
+
 ## The program's client
 
 | Option | |
@@ -78,3 +84,4 @@ The first test of "a private view copies the marks first" had another task merge
 ## Not done
 
 - Every flush still goes through the header.
+- A barrier of 25,600 writers takes 4 to 5 s on one machine, and one of 1,000 takes 0.3 s. Neither was profiled. At one poll in 50 ms, 25,600 waiters ask three servers for 512,000 reads a second.
