@@ -225,6 +225,26 @@ A model that had not written that change found it as strict as the promise allow
 The next run took 3,642 s, with 2 to 20% stolen and other work beside it from its 18th minute: builds 586 s, untimed jobs 875, timed tests 1,440, scenarios 645 and the lone ones 95. No scenario failed for time, so the new rule has
 yet to meet a bad spell. Twelve jobs failed, for six causes that all repeated: three bugs in the product, and three tests that another change had outdated. The mutants alone were 869 s, and the last 400 s of their stage.
 
+## Why it takes 32 minutes, and not 15
+
+Three whole runs on 32 virtual cores, with little stolen. Fifteen minutes are 28,800 core seconds.
+
+| | 2be4f84b | The same, with every compilation cached | 0e771709 |
+|---|---|---|---|
+| In all, s | 2,276 | 2,027 | 1,915 |
+| CPU of the builds and linters, s | 8,500 | 1,100 | 4,100 |
+| CPU of the untimed jobs | 14,000 | 12,000 | 11,700 |
+| CPU of the timed jobs | 15,300 | 15,200 | 13,200 |
+| The cores that those held, times their seconds | 38,800 | 37,800 | 34,600 |
+
+So with a warm cache the checks compute for 14 to 15 minutes of the whole machine. The target needs every core busy all the time, and half of that work has real deadlines. Scenarios fail when their cores are nearly full: 4 of 81 did, in the first layout.
+
+A narrower queue would save about six minutes. With two cores each, and 16 at once, the 967 timed jobs of the plain build held 3,300 core seconds where they hold about 6,000, and none failed.
+That is one run, with no sanitizer and on a calm host, and stolen cores have failed tests that had four. So they keep four.
+
+**The census.** Those three runs and one before them had 12,369 timed jobs, and five failed. Four were upgrade trials that a changed interface broke every time. One was [chance](bugs/top-test-throttles-its-server.md).
+So one run in four failed by chance, where three in eight had with phases. That is too few runs to show a gain, and none of them met a host as busy as the second whole run's.
+
 ## Before a merge
 
 The trial was to put back the livelock of [`run_unfinished`](../src/client/batches.cpp), by reverting its two fixes. The test that hangs is in a file that those commits do not touch.
