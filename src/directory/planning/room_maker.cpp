@@ -22,6 +22,14 @@ bool repairs_keep_zones_apart(const Term& term, const ServerEntry& survivor) {
          });
 }
 
+/// Whether `shard` has a part in a repair, has refused a copy lately, and still has no memory for one.
+bool holds_up_repair(const Term& term, const ShardEntry& shard) {
+  if (shard.repairing == 0 || !shard.server->record.profile.overcommit || shard.server->is_draining())
+    return false;
+  const Contact& contact = term.watch.contact(shard.id());
+  return term.now() < contact.avoided_until && contact.pages_held >= shard.record.capacity_pages;
+}
+
 }  // namespace
 
 void RoomMaker::run() {
@@ -30,6 +38,9 @@ void RoomMaker::run() {
   for (const auto& [id, server] : term_.table.servers()) {
     make_room(server, server.usage.unpaired,
               {.urgent = true, .keep_zones_apart = repairs_keep_zones_apart(term_, server)});
+    for (const ShardEntry* shard : server.members) {
+      if (holds_up_repair(term_, *shard)) make_room_on(*shard);
+    }
     const DrainOrder& drain = server.record.drain;
     if (!drain.active || drain.paused || server.usage.leaving > 0) continue;
     for (const auto& [mate, pages] : absl::btree_map<ServerId, uint64_t>(server.whole_pairs))
@@ -62,6 +73,30 @@ void RoomMaker::make_room(const ServerEntry& survivor, uint64_t pages, Need limi
       bring_to(*host, pages - arriving(), limits);
   }
   busy_ = busy_ || arriving() > 0;
+}
+
+// One move at a time, because only the reports show how much memory it has freed and taken.
+void RoomMaker::make_room_on(const ShardEntry& full) {
+  if (full.usage.leaving > 0 || !term_.watch.is_ready(full.id())) return;
+  for (const bool primary : {false, true}) {
+    for (Replica replica : mover_.replicas_on(full, primary)) {
+      if (!term_.watch.is_ready(replica.mate->id()) ||
+          moves_sent_by(replica.sender()) >= MovePlanner::kMostMoves)
+        continue;
+      Need need = replica.need();
+      need.pages = 1;
+      need.repairs = true;
+      const ShardEntry* to = chooser_.choose(need);
+      if (to == nullptr) continue;
+      const uint64_t room = to->server->record.profile.overcommit
+                                ? to->record.capacity_pages - term_.watch.contact(to->id()).pages_held
+                                : free_pages(*to);
+      replica.range.end = replica.range.first + std::min({replica.range.size(), full.repairing, room});
+      term_.outbox.note("full_shard_relieved");
+      mover_.start(replica, *to);
+      return;
+    }
+  }
 }
 
 void RoomMaker::bring_to(const ServerEntry& survivor, uint64_t pages, const Need& limits) {
