@@ -66,7 +66,7 @@ That allows a subset of what the model does. It costs one round trip to each bac
 
 The first trial put the flag in the read's unused `sequence`. An agent of 0.5.0 would pass that on for a shared read whose other guests had no cache lease. It drops a new field, so the flag is one.
 
-With `read_lease` at 0, so that other reads go through the backup, lone sealed reads were 1.57, 1.61 and 1.61 times as quick as those of an unsealed twin. Before, the two were level. They were not timed beside leased reads.
+With `read_lease` at 0, so that other reads go through the backup, lone sealed reads were 1.57, 1.61 and 1.61 times as quick as those of an unsealed twin. Before, the two were level. With the final rule they are [level with leased reads](cost-of-an-access.md).
 
 **Tests.** `ReadsOfSealedPages.*`, `Sealed.AReadSaysThatItHasACacheLeaseOnlyWhileThatRuns` and `SharingReads.TheAttemptHasACacheLeaseOnlyIfEachGuestHas` catch six planted bugs, one for each rule and place. 2,000 seeds backdated 12,695 reads.
 `sealed_reads_miss_the_cache` takes real processes through a cut from the backup, a drain, a kill, a fence, a drop and a new region of the same name. No trial resumes an image of a primary of sealed pages, so only unit tests show the rule about images.
