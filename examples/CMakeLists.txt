@@ -5,7 +5,7 @@ list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(assembler STATIC ${sources})
 pagepool_join_sources(assembler ${sources})
 target_link_libraries(assembler PUBLIC pagepool::pagepool absl::flat_hash_map absl::flat_hash_set absl::strings
-                                       fmt::fmt Threads::Threads ZLIB::ZLIB)
+                                       fmt::fmt PkgConfig::isal Threads::Threads ZLIB::ZLIB)
 
 add_executable(assemble assembler/main.cpp)
 target_link_libraries(assemble PRIVATE assembler CLI11::CLI11)

@@ -11,6 +11,8 @@ namespace pagepool::assembler {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+/// Bounds the search for an ending that the file does not use.
+constexpr size_t kSearchedAtOnce = 512;
 
 }  // namespace
 
@@ -31,10 +33,11 @@ void LineReader::fail(std::string_view problem) const {
 bool LineReader::read_line() {
   line_.clear();
   while (!unread_.empty() || refill()) {
-    const auto* end = std::ranges::find_if(unread_, [](char c) { return c == '\n' || c == '\r'; });
-    line_.append(unread_.begin(), end);
-    unread_ = {end, unread_.end()};
-    if (unread_.empty()) continue;
+    std::string_view text = unread_.substr(0, kSearchedAtOnce);
+    for (const char ending : {'\n', '\r'}) text = text.substr(0, text.find(ending));
+    line_.append(text);
+    unread_.remove_prefix(text.size());
+    if (unread_.empty() || text.size() == kSearchedAtOnce) continue;
     const char ending = unread_.front();
     unread_.remove_prefix(1);
     const bool second_half = std::exchange(last_ending_, ending) == '\r' && ending == '\n' && line_.empty();

@@ -28,13 +28,17 @@ constexpr std::array<char, 256> kMeanings = [] {
 }();
 
 void append_bases(const LineReader& lines, std::string_view line, std::string& bases) {
+  const size_t before = bases.size();
+  bases.resize(before + line.size());
+  char* end = &bases[before];
   for (const char letter : line) {
     if (const char meaning = kMeanings[static_cast<unsigned char>(letter)]; meaning != 0) {
-      bases.push_back(meaning);
+      *end++ = meaning;
     } else if (!absl::ascii_isblank(letter)) {
       lines.fail(fmt::format("'{}' is not a base", absl::CHexEscape(std::string(1, letter))));
     }
   }
+  bases.resize(end - bases.data());
 }
 
 void read_fasta(LineReader& lines, const SequenceVisitor& visit) {

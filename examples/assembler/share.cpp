@@ -1,7 +1,7 @@
 #include "share.h"
 
 #include <fmt/core.h>
-#include <zlib.h>
+#include <isa-l/crc.h>
 
 namespace pagepool::assembler {
 
@@ -10,10 +10,10 @@ Share Share::read(const std::vector<std::string>& paths, uint32_t rank, uint32_t
   Share share;
   uint64_t reads = 0;
   uint64_t size = 0;
-  uLong crc = 0;
+  uint32_t crc = 0;
   for_each_sequence(paths, [&](std::string_view bases) {
     for (const std::string_view part : {bases, std::string_view("\n")})
-      crc = crc32_z(crc, reinterpret_cast<const Bytef*>(part.data()), part.size());
+      crc = crc32_gzip_refl(crc, reinterpret_cast<const uint8_t*>(part.data()), part.size());
     size += bases.size();
     visit(bases);
     if (reads++ % ranks == rank) share.reads.emplace_back(bases);
