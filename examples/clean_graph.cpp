@@ -26,16 +26,15 @@ constexpr uint64_t kIsEdge = uint64_t{1} << 63U;
 struct Node {
   uint8_t count = 0;
   uint8_t edges = 0;
-  uint8_t tips = 0;
-  uint8_t cut = 0;  ///< The tips of earlier rounds.
+  std::array<uint8_t, 2> cut{};  ///< The tips so far. Each round reads one, and writes the other.
 
   /// A bit for each base that can follow.
-  [[nodiscard]] unsigned exits(Strand at) const {
-    return (edges ^ cut) >> (at.forward <= at.reverse ? 0 : 4) & 15U;
+  [[nodiscard]] unsigned exits(Strand at, uint32_t round) const {
+    return (edges ^ cut[round % 2]) >> (at.forward <= at.reverse ? 0 : 4) & 15U;
   }
-  [[nodiscard]] bool is_inner(Strand at) const {
-    return at.forward != at.reverse && std::has_single_bit(exits(at)) &&
-           std::has_single_bit(exits(at.flipped()));
+  [[nodiscard]] bool is_inner(Strand at, uint32_t round) const {
+    return at.forward != at.reverse && std::has_single_bit(exits(at, round)) &&
+           std::has_single_bit(exits(at.flipped(), round));
   }
 };
 
@@ -45,7 +44,7 @@ struct Edits {
     for (const Strand way : {edge, edge.flipped()}) {
       const Strand from = Strand::of(way.forward >> 2U, kK);
       const auto bit = static_cast<uint8_t>((from.forward <= from.reverse ? 1U : 16U) << (way.forward & 3U));
-      add(from.canonical(), {.edges = bit, .tips = bit});
+      add(from.canonical(), {.edges = bit, .cut = {bit, bit}});
     }
   }
 
@@ -54,13 +53,13 @@ struct Edits {
 };
 
 /// All the unitigs that start at the nodes of this share, or only the tips.
-std::vector<std::string> walk(const HashTable& table, const auto& scan, bool only_tips) {
+std::vector<std::string> walk(const HashTable& table, const auto& scan, uint32_t round, bool only_tips) {
   std::vector<Strand> seconds;
   std::string first_bases;
   scan([&](uint64_t key, Node node) {
     for (const Strand at : {Strand::of(key, kK), Strand::of(key, kK).flipped()}) {
-      if (only_tips ? node.exits(at.flipped()) != 0 : node.is_inner(at)) continue;
-      for (unsigned bits = node.exits(at); bits != 0; bits &= bits - 1) {
+      if (only_tips ? node.exits(at.flipped(), round) != 0 : node.is_inner(at, round)) continue;
+      for (unsigned bits = node.exits(at, round); bits != 0; bits &= bits - 1) {
         seconds.push_back(at.followed_by(std::countr_zero(bits), kK));
         first_bases += kBases[at.forward >> (2 * kK - 2)];
       }
@@ -73,9 +72,9 @@ std::vector<std::string> walk(const HashTable& table, const auto& scan, bool onl
     for (const Strand at : from) found.add(at.canonical(), {});
     table.look_up_stored(found.keys, found.nodes);
     std::vector<std::optional<Strand>> next(from.size());
-    for (size_t i = 0; const Node node : found.nodes) {
-      if (node.is_inner(from[i])) next[i] = from[i].followed_by(std::countr_zero(node.exits(from[i])), kK);
-      ++i;
+    for (size_t i = 0; i < from.size(); ++i) {
+      if (const Node node = found.nodes[i]; node.is_inner(from[i], round))
+        next[i] = from[i].followed_by(std::countr_zero(node.exits(from[i], round)), kK);
     }
     return next;
   });
@@ -100,7 +99,7 @@ int main(int argc, char** argv) try {
   const auto table = HashTable::create_with_fields(
       "graph", fmt::format("the graph of {}, after {} rounds", share.input, rounds),
       {.value_size = sizeof(Node), .writers = ranks, .expected_keys = keys},
-      {{"count", u8, add}, {"edges", u8, bit_or}, {"tips", u8, bit_or}, {"cut", u8, bit_or}});
+      {{"count", u8, add}, {"edges", u8, bit_or}, {"even", u8, bit_or}, {"odd", u8, bit_or}});
   HashTable::Writer writer = table.writer(rank);
   const auto scan = [&](const auto& visit) { table.scan_stored(each_entry<Node>(visit), rank + 1, ranks); };
   // No stage reads the field that it writes, so a task that is run again sees what it saw the first time.
@@ -113,9 +112,10 @@ int main(int argc, char** argv) try {
     writer.update(edits.keys, edits.nodes, reads.size() + step, {field});
   };
 
-  for (Edits edits; writer.position() < reads.size(); edits.keys.clear(), edits.nodes.clear()) {
+  for (Edits edits; writer.position() < reads.size(); edits.keys.clear()) {
     for_each_kmer(reads[writer.position()], kK + 1,
-                  [&](Strand at) { edits.add(at.canonical() | kIsEdge, {1}); });
+                  [&](Strand at) { edits.keys.push_back(at.canonical() | kIsEdge); });
+    edits.nodes.resize(edits.keys.size(), {.count = 1});
     writer.update(edits.keys, edits.nodes, writer.position() + 1, {"count"});
   }
   if (is_due() && rank == 0) writer.retain({"count", 2}, reads.size() + step);
@@ -126,20 +126,21 @@ int main(int argc, char** argv) try {
   });
   if (is_due() && rank == 0) writer.retain({"edges", 1}, reads.size() + step);
   for (uint32_t round = 0; round < rounds; ++round) {
-    stage("tips", [&](Edits& edits) {
-      for (const std::string& tip : walk(table, scan, true))
+    stage(round % 2 == 0 ? "odd" : "even", [&](Edits& edits) {
+      const auto scan_and_copy_cuts = [&](const auto& visit) {
+        scan([&](uint64_t key, Node node) {
+          if (const uint8_t cut = node.cut[round % 2]; cut != 0) edits.add(key, {.cut = {cut, cut}});
+          visit(key, node);
+        });
+      };
+      for (const std::string& tip : walk(table, scan_and_copy_cuts, round, true))
         for_each_kmer(tip, kK + 1, [&](Strand edge) { edits.add_edge(edge); });
-    });
-    stage("cut", [&](Edits& edits) {
-      scan([&](uint64_t key, Node node) {
-        if (node.tips != 0) edits.add(key, {.cut = node.tips});
-      });
     });
   }
   writer.finish();
   writer.barrier(++step);
   table.seal();
-  for (const std::string& unitig : walk(table, scan, false))
+  for (const std::string& unitig : walk(table, scan, rounds, false))
     if (unitig <= reverse_complement(unitig)) std::cout << unitig << '\n';  // Each is walked from both ends.
   if (!std::cout.flush()) throw std::runtime_error("cannot write the unitigs");
 } catch (const std::exception& error) {
