@@ -66,6 +66,14 @@ TEST_F(Sequences, EveryWayOfSavingGivesTheSameBases) {
   }
 }
 
+TEST_F(Sequences, ALineOfAnyLengthIsOneLine) {
+  for (const char* ending : {"\n", "\r\n", "\r"}) {
+    std::string text;
+    for (size_t length = 1; length <= 1100; ++length) text.append(length, '>').append(ending);
+    EXPECT_THAT(read(text + "!"), HasSubstr("line 1101: '!' is not a base"));
+  }
+}
+
 TEST_F(Sequences, ReadsAnEmptyReadAndJoinedGzipFiles) {
   save("@a\n\n+\n\n", "w");
   save("@b\nAC\n+\nII\n", "a");
