@@ -93,16 +93,7 @@ int main(int argc, char** argv) try {
   Census census(kK + 1);
   const Share share = Share::read({argv[1]}, rank, ranks, std::ref(census));
   const std::vector<std::string>& reads = share.reads;
-  const auto counts = HashTable::create("counts", share.input, {.value_size = 4, .writers = ranks, .expected_keys = census.distinct()});
-  auto counter = counts.writer(rank);
-  for (std::vector<uint64_t> k; counter.position() < reads.size(); k.clear()) {
-    for_each_kmer(reads[counter.position()], kK + 1, [&](Strand at) { k.push_back(at.canonical()); });
-    counter.add(k, counter.position() + 1);
-  }
-  counter.finish(); counter.barrier(1);
-  Edits e0;
-  counts.scan(each_entry<uint32_t>([&](uint64_t key, uint32_t n) { if (n >= 2) e0.add_edge(Strand::of(key, kK + 1)); }), rank + 1, ranks);
-  const uint64_t keys = e0.keys.size() / 2 * ranks * 21 / 20;
+  const uint64_t keys = census.distinct() * 5 / 4;  // For a while it has both nodes and solid 31-mers.
   using enum Field::Type;
   using enum Field::Rule;
   const auto table = HashTable::create_with_fields(
@@ -121,7 +112,19 @@ int main(int argc, char** argv) try {
     writer.update(edits.keys, edits.nodes, reads.size() + step, {field});
   };
 
-  stage("edges", [&](Edits& edits) { edits = std::move(e0); });
+  for (Edits edits; writer.position() < reads.size(); edits.keys.clear()) {
+    for_each_kmer(reads[writer.position()], kK + 1,
+                  [&](Strand at) { edits.keys.push_back(at.canonical() | kIsEdge); });
+    edits.nodes.resize(edits.keys.size(), {.count = 1});
+    writer.update(edits.keys, edits.nodes, writer.position() + 1, {"count"});
+  }
+  if (is_due() && rank == 0) writer.retain({"count", 2}, reads.size() + step);
+  stage("edges", [&](Edits& edits) {
+    scan([&](uint64_t key, Node) {
+      if (key >= kIsEdge) edits.add_edge(Strand::of(key - kIsEdge, kK + 1));
+    });
+  });
+  if (is_due() && rank == 0) writer.retain({"edges", 1}, reads.size() + step);
   for (uint32_t round = 0; round < rounds; ++round) {
     stage(round % 2 == 0 ? "odd" : "even", [&](Edits& edits) {
       const auto scan_and_copy_cuts = [&](const auto& visit) {
