@@ -60,6 +60,42 @@ Its tasks used 20 to 21 CPU seconds there, and BCALM 27 to 31. But the pool shar
 The same runs showed a cost that the busy ones had hidden: `count_kmers` and the seal took 3.39 to 3.69 s, against 2.80 to 3.29 in release 0.5.0. Its tasks used 1.3 to 2.2 s more user time.
 The likely cause is that each of the eight now digests all the reads before it adds any, so that another sample is refused. That was not timed apart from the library's changes.
 
+### Tracing the two misses
+
+All of this is from four cores of an overloaded machine, with the same 20x reads and three servers. The figures are CPU seconds of the tasks and the pool together, from three alternate runs. **None of it has been timed on a quiet machine**, and one program's runs differ by up to a quarter.
+
+**Counting.** The guess was right: in a profile the digest took 1.4 s, which is the gap. But the reader, whose loops release 0.5.0 had too, took 4.4 s, since each of eight tasks reads everything.
+ISA-L gives the same CRC in 0.3 s. With `memchr` for line ends and no `push_back` for bases, the reader takes 1.5 s.
+
+| Counting and sealing | Runs |
+|---|---|
+| Release 0.5.0 | 23.8, 20.5, 22.4 |
+| With zlib's digest | 26.1, 22.4, 21.2 |
+| With ISA-L's, and the quicker reader (chosen) | 21.5, 21.4, 20.6 |
+
+**The graph,** with three rounds. All our runs gave the same 3,660 unitigs.
+
+| | Runs |
+|---|---|
+| Before | 41.8, 38.5, 38.8 |
+| The quicker reader, one scan for each round, and no `push_back` for a count of 1 (chosen) | 33.1, 33.7, 33.0 |
+| The same with the counts in a table of their own (926dfb3f) | 28.8, 31.2, 27.1 |
+| BCALM 2, which does not clip | 33.7, 35.8, 28.0 |
+
+Timed phase by phase, the reader saved each of the four tasks about 0.7 s, and the three scans about 0.2 s. The last change was not timed by itself.
+Two tables are quicker because a plain count is a record of 8 bytes, where an update of one field has 13, and because nothing needs `retain`. The example stays on one, since editing is what it shows.
+
+What is left, in one profile of the chosen job:
+
+| | Of all CPU | Whose |
+|---|---|---|
+| Servers, directory and etcd | 37% | The pool's |
+| Sorting and merging the updates | 16% | The library's |
+| Cached reads of the last walk: about 10 million, of 0.7 µs each | 14% | The library's for each read. The example makes two for each node, one from each end |
+| The sample that sizes the table | 4% | The example's |
+
+So walking each unitig once could save about 7%. The tasks would have to tell each other of the ends that they reach, through a second table, and that was not built. None of these is a limit of the hardware.
+
 ## The program's client
 
 | Option | |
