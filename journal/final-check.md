@@ -2,7 +2,49 @@
 
 A model that had written none of this release's mechanisms made this check. Its record of calls and its checker share no code with the project's tests, and are not part of the project.
 
-FINAL
+## The run
+
+It checked 2d71cbe0 on real processes, in 23 minutes on 32 cores that the simulator shared at a low priority. Each job had its own cores, network and memory files.
+**It found no lost write and no wrong answer.** Of 502 jobs, 11 failed.
+
+| Jobs | Passed |
+|---|---|
+| Profiles of faults, each for 22 s, with a clock for each machine | 91 of 95 |
+| Eight of them again with one clock, and so with read leases | 8 of 8 |
+| 15 servers with 300 shards | 3 of 4 |
+| A pool of 0.5.0 rolled forward under load and faults. Each that passed raised the level | 3 of 4 |
+| Rolled back and forth | 2 of 2 |
+| Directed probes | 18 of 18 |
+| Scripts of earlier bugs, of which 32 were adapted to today's interfaces and defaults | 248 of 252 |
+| Those that kill, with a kill taking the server's memory too | 89 of 90 |
+| Images of a leader or a server, and the other directed trials | 25 of 25 |
+| The eight programs in the manual of 0.5.0, with each library on each pool | 1 of 1. As documented, the table's program is refused by the new library, and the old library by a new pool |
+| `make demo` in a fresh clone, with a warm ccache | 1 of 1 |
+| A drain under load from the installed .deb, and from the RPM | 2 of 2 |
+
+The records had 73 million calls and 6,470 faults. The checker caught each of 193 wrong answers that it planted in them.
+
+| Failure | Jobs | Cause |
+|---|---|---|
+| Pages waited for `declare-current` | 4 | The listed wait of a doubted replica whose partner has lost its memory. In one, the doubt came from an eviction during a `stop`, which the manual had ruled out |
+| A lease lapsed | 1 | Listed: every server was killed while the leader changed. But no directory had failed. The kills made a standby take over, and did so again in a second run |
+| A batch waited 3 and 9 s after a kill among three busy servers | 2 | The listed overload of survivors. Four more runs gave 5 to 11 s, and four of 0.5.0 gave 8 to 12 s. Two of each were slow even before the kill |
+| A dropped region's bytes stayed in memory | 1 | Listed |
+| `restart --all --wait` exited with 1 after a drained server had left | 1 | A misleading end, now listed. It no longer hangs |
+| A script found the machine too busy to judge | 1 | It passed in a second run |
+| A pool of 300 shards did not start | 1 | The check gave one setting twice. Mended, it passed |
+
+Late in the run the check learnt to give `declare-current` after 8 s during a fault too, as it already did afterwards. Three of those profiles then ran again, and two passed.
+The third, in which all servers are killed, **did not heal**: `status` named no server to declare current. That was the listed wait for a survivor with no backup. Its partner had come back a moment before it was evicted, and a killed task was silent. That run was ended at its time limit. Its 2.9 million calls have no wrong answer, but its pages were not swept.
+A script showed that in 3 of 4 runs with a killed client, and in none of 5 without. Each time `declare-dead` and then `declare-current`, or the latter alone, brought every page back. The three entries now name these ways too.
+
+## What it did not run
+
+- The models, `make test`, and the opening of 0.5.0's store, memory, parked files, tables and checkpoints. CI has those, as `model/*`, `plain/*` and `upgrade/*`.
+- The simulator's seeds and the timings, which others ran.
+- More than one seed of a profile, the scripts' controls, or the checker's planted programs, but for the one below.
+- Anything on the later changes to the planner and the examples, except five profiles of full pools and the demo, which passed on 79f5bfa6. Its new rule that makes room on a full shard acted 226 times in them, and was read.
+- A pool on two real machines, or one that runs for hours.
 
 ## The new mechanisms, before they were merged
 
@@ -32,7 +74,8 @@ All were checked by reading. These are as strict as before, or went with the cod
 
 | Looser | How |
 |---|---|
-| `SlowPool.ServersThatStarveInTurn…` | SLOWPOOL |
+| `SlowPool.ServersThatStarveInTurn…` | Its limit was doubled before it was merged, and is as it was again. Its faults kept the seed of their own that they got then |
+| `Top.NamesTheServerThatHurts…` | It has three servers instead of four, and so avoids [a bug](bugs/top-test-throttles-its-server.md) that is now listed |
 | `JobAtOnce.ReturnsToANewLeader…` | Only agents return in it now, and none of their guests |
 | `server_is_throttled` | It has one light client, so no test throttles a real server under load |
 | `trust-own-clock`, `lease-on-clocks-that-stop`, `one-key-for-all-terms` | Newer rules hide these bugs from the simulator, so only unit tests catch them |
