@@ -3,7 +3,7 @@
 ## The problem
 
 Through an agent, 64 processes got 0.33 of the direct rate with 16 accesses in flight each (*deep*), and 0.19 with one (*lone*). The targets were 1.2 and 1.0, with half of
-direct's server CPU. Guests that poll, and four threads that each serve a share of the processes, brought that to about 0.5 and 0.4. [Performance](../docs/performance.md#the-agent) has where it stands.
+direct's server CPU. Guests that poll, and four threads that each serve a share of the processes, brought that to about 0.5 and 0.4. [Performance](figures-before-0.6.0.md#the-agent) has where it stands.
 
 All figures are from virtual machines of 32 cores, over loopback, in windows of about a second. Unless a table says otherwise, 16 shards have their own cores and the agent and 64 guests share 14.
 The machines differ: one thread relayed 35,000 lone accesses a second on one, and 150,000 to 190,000 on another. So compare only within a table.

@@ -91,7 +91,7 @@ The hypervisor took 0.3%, and 0.7% of the last run of 6acfc3bc. Nothing failed o
 | p99 before | 336, 549, 639 | 1,737, 549, 762 |
 | p99 during | 1,606, 983, 4,653 | 3,146, 3,178, 2,753 |
 
-`make bench-peers BENCH_FLAGS='--parts sparse drain'` ran in between, with up to 1.2% stolen. [The manual](../docs/performance.md#beside-valkey-cluster-and-bare-tcp) has the pool's figures, and Valkey's best of these single runs.
+`make bench-peers BENCH_FLAGS='--parts sparse drain'` ran in between, with up to 1.2% stolen. [The manual](figures-before-0.6.0.md#beside-valkey-cluster-and-bare-tcp) has the pool's figures, and Valkey's best of these single runs.
 
 | Valkey's I/O threads | p99 at 200,000 a second, ms | Atomic migration: thousand copies a second, and p99 in ms | Resharding |
 |---|---|---|---|

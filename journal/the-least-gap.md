@@ -86,7 +86,7 @@ came after 518, 453 and 444 ms, from 572, 483 and 474. The rest is the link: 9,0
 | After a stop | 310, 285, 301 | 130, 119, 124 |
 | Calls that fail in it | 5,163, 6,486, 6,781 | 312, 508, 728 |
 
-[The manual](../docs/performance.md#failures) has the real runs. In turn with the code before, which also lacks other changes, the longest wait on the rack fell from 29, 37 and 33 ms to 16, 11 and 22 after a kill,
+[The manual](figures-before-0.6.0.md#failures) has the real runs. In turn with the code before, which also lacks other changes, the longest wait on the rack fell from 29, 37 and 33 ms to 16, 11 and 22 after a kill,
 and from 307, 292 and 280 to 123, 122 and 116 after a pause. The timeline of those kills: evicted at 1 to 2 ms, committed at 6 to 8, promoted at 6 to 10, all clients told by 13 to 16, and the last lease over at up to 22.
 
 ## The repair's tail
