@@ -1,5 +1,7 @@
 # Large regions in slices, and the leader's other long turns
 
+*[A later entry](five-times-the-size.md) replaces the repeating of pairs and the line of returning guests, and traces the long turns.*
+
 ## The problem
 
 In `make bench-counts`, dropping a large region deposed one leader after another. One change took every run out of the table's indexes, at 8 µs a run on a busy Xeon, nearly all of it cache misses in some thirty trees.
