@@ -7,17 +7,17 @@ We profiled the leader of 2,560 shards with `perf`, on eight cores of a busy Xeo
 
 ## Each target
 
-The figures are of two runs on a quiet EPYC of 32 virtual cores, a few commits before the release. [The manual](../docs/performance.md#five-times-those-counts) has the release's own.
+The first seven rows are of three runs of the release, on a quiet EPYC of 32 virtual cores.
 
 | Target | Measured | Verdict |
 |---|---|---|
-| 25,600 guests open 40 TB in 2 s | 0.8 s | Met |
-| 102,400 more in 5 s, and none fails | 2.9 and 3.6 s, and none | Met |
-| Making 200 TB in 5 s | 3.8 s | Met |
-| Dropping it in 3 s | 1.3 and 1.1 s | Met |
+| 25,600 guests open 40 TB in 2 s | 0.8 to 1.5 s | Met |
+| 102,400 more in 5 s, and none fails | 2.7 to 2.8 s, and none | Met |
+| Making 200 TB in 5 s | 3.4 to 3.9 s | Met |
+| Dropping it in 3 s | 1.1 s | Met |
 | No needless eviction or change of leader | None | Met on idle cores. **Neither** on starved ones |
-| A new leader in 2 s | **4.3 and 3.8 s** | **Neither.** The leader's one core is 96% busy throughout, but with work that another protocol would spare it |
-| The longest turn 50 ms | **143 and 115 ms** | **Neither.** Each long turn is traced below, and none to the hardware |
+| A new leader in 2 s | **2.9 to 4.2 s** | **Neither.** The leader's one core is 95% to 97% busy throughout, but with work that another protocol would spare it |
+| The longest turn 50 ms | **118 to 137 ms** | **Neither.** Each long turn is traced below, and none to the hardware |
 | `promise-check` with 300 shards | One seed of kills, with long timeouts: 215,036 operations, no breach | Met, for answers |
 | 90% of bare TCP's scaling to 64 servers | [At most 53%](where-the-time-goes.md), on earlier code | **Neither.** Upkeep took 10% to 14% of a server where its network stopped at 24%, which would explain it. No run without that limit has confirmed this |
 | No failed access there, and a drain's p99 within 1.2 times | 0.2% and 34% failed, on earlier code | **Neither.** Not run again since the changes to retries and the judge |
@@ -100,7 +100,7 @@ On the EPYC a job opened in 0.8 to 1.0 s with them, where it had taken 0.9 to 1.
 ## The idle leader
 
 The benchmark began its window two seconds after the last guest had joined, when a snapshot was being written. That was 22% of the leader's time in the profile, and the EPYC showed 0.58 and 0.61 cores.
-It now waits for the snapshot's end, so its figure is not comparable with earlier ones.
+It now waits for the snapshot's end, so its figure is not comparable with earlier ones. The release took 0.47, 0.54 and 0.56 cores, so the snapshot was only part of it, and the limit of 0.5 is still missed.
 
 ## The drop with no result
 
