@@ -18,7 +18,7 @@ The first seven rows are of three runs of the release, on a quiet EPYC of 32 vir
 | No needless eviction or change of leader | None | Met on idle cores. **Neither** on starved ones |
 | A new leader in 2 s | **2.9 to 4.2 s** | **Neither.** The leader's one core is 95% to 97% busy throughout, but with work that another protocol would spare it |
 | The longest turn 50 ms | **118 to 137 ms** | **Neither.** Each long turn is traced below, and none to the hardware |
-| `promise-check` with 300 shards | One seed of kills, with long timeouts: 215,036 operations, no breach | Met, for answers |
+| `promise-check` with 300 shards | Four seeds of kills, crashes, pauses and drains, on 16 cores with `heartbeat` at 100 ms and `silence` at 500: 1.95 million calls, 163 faults, no breach, and all healed | Met |
 | 90% of bare TCP's scaling to 64 servers | [At most 53%](where-the-time-goes.md), on earlier code | **Neither.** Upkeep took 10% to 14% of a server where its network stopped at 24%, which would explain it. No run without that limit has confirmed this |
 | No failed access there, and a drain's p99 within 1.2 times | 0.2% and 34% failed, on earlier code | **Neither.** Not run again since the changes to retries and the judge |
 
