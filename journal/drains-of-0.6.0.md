@@ -19,8 +19,11 @@ The runs are of 0e771709, and [the manual](../docs/performance.md#a-drain) has e
 **Against 0.5.0** a replacement is quicker, and its p99 no better: the medians are 754 against 763 µs in the slice, and 1,016 against 885 on the rack. Onto five others it takes three fifths of the time with a p99 that is no worse.
 Among 24 servers p99 is a third lower, with or without a drain, as [the spread of heartbeats](what-sets-p99.md#options) had promised.
 
+**Against the baseline,** eeb7d99, a replacement over loopback is 1.4 to 1.6 times as quick, but its p99 was longer in all three pairs, and far longer before the drain. The hypervisor took 4 to 11 times as much from the new code each time.
+We suspect that polling draws it on a crowded host: on another, two of three runs had 1.0 and 1.3 ms. The next step is to time `busy_poll = "0s"` there, and the rule for short gaps that [was taken back](what-sets-p99.md#polling-and-the-steps-of-copying).
+
 ## Not measured
 
-- **The baseline,** eeb7d99. Its build failed on the quiet machine, probably for want of a library that only it needs. [Its last runs](runs-up-to-0.4.0.md#beside-the-baseline-and-valkey) were beside an earlier release.
+- **The baseline behind limited links.** It has no rack.
 - **Other traffic** behind limited links: Zipf keys, mostly writes, small operations, bursts and two drains at once. The slice has a small hot spot that moves. [Earlier runs](figures-before-0.6.0.md#a-drain) of some missed widely.
 - **The slice at 600,000 pages a shard,** and with `--offload`.

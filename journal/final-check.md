@@ -38,6 +38,11 @@ Late in the run the check learnt to give `declare-current` after 8 s during a fa
 The third, in which all servers are killed, **did not heal**: `status` named no server to declare current. That was the listed wait for a survivor with no backup. Its partner had come back a moment before it was evicted, and a killed task was silent. That run was ended at its time limit. Its 2.9 million calls have no wrong answer, but its pages were not swept.
 A script showed that in 3 of 4 runs with a killed client, and in none of 5 without. Each time `declare-dead` and then `declare-current`, or the latter alone, brought every page back. The three entries now name these ways too.
 
+## The simulator
+
+300,000 fresh seeds ran on builds with marks, trails and sealed reads, and none failed a check of data. Of the first 130,500, on 2d71cbe0, two left one page of a full pool [unrepaired and unwritable](bugs/overcommitted-repair-finds-no-room.md).
+That was fixed, and the other 169,500 all passed on 79f5bfa6. The first began at 280,000,000 and the others at 281,000,000, both built with Clang.
+
 ## What it did not run
 
 - The models, `make test`, and the opening of 0.5.0's store, memory, parked files, tables and checkpoints. CI has those, as `model/*`, `plain/*` and `upgrade/*`.

@@ -96,6 +96,8 @@ What is left, in one profile of the chosen job:
 
 So walking each unitig once could save about 7%. The tasks would have to tell each other of the ends that they reach, through a second table, and that was not built. None of these is a limit of the hardware.
 
+On 32 cores a71883be then counted in 3.1 to 3.3 s, against 3.3 to 3.4 for 0.5.0. The clipped job took 10.1, 12.2 and 11.1 s, and BCALM 11.7, 11.3 and 9.1. The medians are level, but BCALM won two pairs of three, so we do not count that target as met.
+
 ## The program's client
 
 | Option | |
