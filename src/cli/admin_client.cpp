@@ -63,9 +63,6 @@ json AdminClient::call(const json& request, Duration patience) {
                   "the directory does not accept this command: " + endpoint_.handshakes().denial);
     }
     if (clock_now() < deadline) continue;
-    if (role_ == Role::kClient && endpoint_.handshakes().agreed_level.value_or(kLevel6) < kLevel6)
-      throw Error(Status::denied,
-                  "the directories are of an earlier release, which needs the operator's key");
     const std::string local_fault = endpoint_.local_fault().describe(clock_now());
     throw Error(Status::unavailable,
                 busy.value_or(local_fault.empty() ? no_leader_among(directories_) : local_fault));

@@ -1,7 +1,5 @@
 #include "protocol/client_ranges.h"
 
-#include "protocol/levels.h"
-
 namespace pagepool {
 
 void append_ids(std::vector<Range>& all, Range ids) {
@@ -22,17 +20,7 @@ PackedIds pack_ids(std::span<const Range> all) {
   return packed;
 }
 
-void put_ids(std::span<const Range> all, uint32_t level, std::vector<ClientId>& listed, PackedIds& packed) {
-  if (level >= kLevel6) {
-    packed = pack_ids(all);
-    return;
-  }
-  for (const Range ids : all) {
-    for (uint64_t id = ids.first; id < ids.end; ++id) listed.push_back(ClientId{id});
-  }
-}
-
-std::vector<Range> unpack_ids(const PackedIds& packed, std::span<const ClientId> listed) {
+std::vector<Range> unpack_ids(const PackedIds& packed) {
   std::vector<Range> all;
   all.reserve(packed.size() / 2);
   uint64_t end = 0;
@@ -41,7 +29,6 @@ std::vector<Range> unpack_ids(const PackedIds& packed, std::span<const ClientId>
     end = first + packed[at + 1];
     append_ids(all, {first, end});
   }
-  for (const ClientId client : listed) append_ids(all, ids_of(client));
   return all;
 }
 

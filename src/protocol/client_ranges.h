@@ -1,4 +1,4 @@
-// From level 6, shards are told of clients as ranges of ids. A job's ids are consecutive, so its start or end
+// Shards are told of clients as ranges of ids. A job's ids are consecutive, so its start or end
 // takes a few bytes.
 #pragma once
 
@@ -24,6 +24,7 @@ struct ClientRanges {
   std::vector<KeyOfTickets> keys;  ///< For `enrolled`. In a complete View, for the parts that are kept too.
   PackedIds enrolled;              ///< Those with tickets.
   PackedIds retired;
+  /// Retired clients that may come back under a new id. A later `retired` takes one off this list.
   PackedIds timed_out;
 };
 
@@ -33,9 +34,6 @@ struct ClientRanges {
 void append_ids(std::vector<Range>& all, Range ids);
 
 [[nodiscard]] PackedIds pack_ids(std::span<const Range> all);
-/// Fills in whichever form the pool's level has.
-void put_ids(std::span<const Range> all, uint32_t level, std::vector<ClientId>& listed, PackedIds& packed);
-/// Of both forms.
-[[nodiscard]] std::vector<Range> unpack_ids(const PackedIds& packed, std::span<const ClientId> listed = {});
+[[nodiscard]] std::vector<Range> unpack_ids(const PackedIds& packed);
 
 }  // namespace pagepool

@@ -76,7 +76,6 @@ class ShardContext : public ShardResources {
 
   /// Whether this shard's machine could resume an image, and leave behind a peer that has this clock.
   [[nodiscard]] bool may_go_back(ClockId peer = kSteadyClock) const {
-    if (table.format_level < kLevel6) return false;
     const ClockId own = network.clock_id(now);
     return !can_time_lease(own, own, peer, settings.bare_metal);
   }

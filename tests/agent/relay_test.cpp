@@ -274,7 +274,7 @@ TEST_F(Relaying, PresencesAreAnsweredAtOnceAndGoToTheDirectoryTogether) {
 }
 
 TEST_F(Relaying, AtLevel6ALapsedGuestIsInTheListToo) {
-  tell(directory(), Members{.format_level = kLevel6});
+  tell(directory(), Members{.format_level = kLevels.newest});
   const LinkId guest = accept();
   tell(guest, Enrol{"guest", raw(guest)});
   tell(directory(), network.take_one<Carried>(directory()), framed(network.pool(), Enrolled{ClientId{7}}));

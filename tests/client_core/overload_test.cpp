@@ -142,7 +142,7 @@ class Repeats : public Overload {
  protected:
   void SetUp() override {
     Overload::SetUp();
-    tell(directory(), Members{.format_level = kLevel6});
+    tell(directory(), Members{.format_level = kLevels.newest});
   }
 
   /// Returns how many attempts that makes. Each gets `refusal`.

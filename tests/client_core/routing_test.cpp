@@ -60,7 +60,7 @@ TEST_F(Routing, ABusyShardIsAskedAgainAfterGrowingPauses) {
 }
 
 TEST_F(Routing, RetriesThinOutAsTheWaitGrowsOnceShardsTellOfFailovers) {
-  tell(directory(), Members{.format_level = kLevel6});
+  tell(directory(), Members{.format_level = kLevels.newest});
   read.timeout = 10s;
   submit(read);
   int tries = 0;

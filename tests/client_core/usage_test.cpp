@@ -50,7 +50,7 @@ class Usages : public ClientStory {
 
 TEST_F(Usages, AccessesThatOverlapWaitOnce) {
   join();
-  tell(directory(), Members{.format_level = kLevel6});
+  tell(directory(), Members{.format_level = kLevels.newest});
   const ClientUsage usage = reported_after_two_reads_at_once();
   EXPECT_EQ(usage.reads, 2);
   EXPECT_EQ(usage.waited_us, 20'000);

@@ -6,12 +6,12 @@
 namespace pagepool {
 namespace {
 
-class ClientLists : public MixedStage, public testing::WithParamInterface<uint32_t> {
+class ClientLists : public MixedStage {
  protected:
   static constexpr uint64_t kClients = 2000;
 
   void SetUp() override {
-    start_at(GetParam(), 3);
+    start(3);
     for (uint64_t nonce = 1; nonce <= kClients; ++nonce)
       deliver(leader().directory, leader().connect(Role::kClient, now), Enrol{"rank", nonce}, now);
     run_for(100ms);
@@ -30,9 +30,7 @@ class ClientLists : public MixedStage, public testing::WithParamInterface<uint32
   ClientDigest known;
 };
 
-INSTANTIATE_TEST_SUITE_P(Level, ClientLists, testing::Values(kLevel6 - 1, kLevel6));
-
-TEST_P(ClientLists, AShardWithNoDigestIsSentAllAndANewLeaderSendsNoneThatItHas) {
+TEST_F(ClientLists, AShardWithNoDigestIsSentAllAndANewLeaderSendsNoneThatItHas) {
   kill_leader();
   EXPECT_EQ(enrolled_by(join_with({})).size(), kClients);
   const View view = join_with(known.parts());
@@ -40,7 +38,7 @@ TEST_P(ClientLists, AShardWithNoDigestIsSentAllAndANewLeaderSendsNoneThatItHas) 
   EXPECT_EQ(view.kept_client_parts, UINT64_MAX);
 }
 
-TEST_P(ClientLists, AShardThatMissedAFenceIsSentThatPartAlone) {
+TEST_F(ClientLists, AShardThatMissedAFenceIsSentThatPartAlone) {
   const ClientId fenced{700};
   admin({{"command", "fence"}, {"host", raw(fenced)}});
   const View view = join_with(known.parts());

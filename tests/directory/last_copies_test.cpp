@@ -62,26 +62,5 @@ TEST_F(LastCopies, ThatMayBeAnOldImageAreMergedOnlyWithTheirPartners) {
   }
 }
 
-class LastCopiesAtLevel5 : public LastCopies {
- protected:
-  void SetUp() override {
-    add_directory_with({5, 5});
-    for (const char* name : {"s0", "s1"}) add_server(name, {.shards = 1});
-    run_for(5s);
-    create("r", 4096);
-    run_for(1s);
-  }
-};
-
-TEST_F(LastCopiesAtLevel5, AreInherited) {
-  const std::array left{shard("s0").join, shard("s1").join};
-  for (const char* name : {"s0", "s1"}) kill(name);
-  for (const Join& one : left) revive(one);
-  run_for(10s);
-  EXPECT_EQ(status()["format"]["level"], 5);
-  EXPECT_EQ(status()["pages_unavailable"], 0);
-  EXPECT_EQ(status()["pages_lost"], 0);
-}
-
 }  // namespace
 }  // namespace pagepool

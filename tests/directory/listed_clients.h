@@ -19,8 +19,6 @@ inline std::vector<ClientId> enrolled_by(const View& view) {
   return each_of(view.ranges.enrolled, std::move(listed));
 }
 
-inline std::vector<ClientId> retired_by(const View& view) {
-  return each_of(view.ranges.retired, view.retired);
-}
+inline std::vector<ClientId> retired_by(const View& view) { return each_of(view.ranges.retired, {}); }
 
 }  // namespace pagepool

@@ -59,11 +59,9 @@ TEST_F(VirtualMachines, NeedNoZoneInAPoolThatIsOlderThanTheSettingWhateverTheFil
   std::vector<SettingValue> stored = pool_values(settings);
   ASSERT_EQ(std::erase(stored, SettingValue{"require_zones", 1}), 1);
   adopt(settings, stored);
-  add_directory_with({kLevel6 - 1, kLevel6 - 1});
+  add_directory_with(kLevels);
   run_until([&] { return find_leader() != nullptr; });
   EXPECT_EQ(refusal_of("old", false), "");
-  EXPECT_THAT(admin({{"command", "settings"}, {"set", {{"require_zones", 1}}}}).at("error"),
-              testing::HasSubstr("'pagepool upgrade' first"));
 }
 
 TEST_F(Containers, OfOneMachineNeverHoldBothCopiesOfAPage) {

@@ -218,15 +218,5 @@ TEST_F(Slices, CallersHearOfProgressAndOfNoneWhileNothingMoves) {
   EXPECT_FALSE(leader().network.take<RegionProgress>(dropper).empty());
 }
 
-TEST_F(Slices, AtLevelFiveNothingIsStoredOrSentThatItLacks) {
-  start_at(kLevel6 - 1, 4, kRoomy);
-  const LinkId maker = send({1, RegionVerb::kCreate, "r", 8 * kPages});
-  run_until([&] { return table().region_named("r") != nullptr; });
-  send(drop_of("r"));
-  run_until([&] { return table().region_named("r") == nullptr; });
-  EXPECT_TRUE(table().regions().empty());
-  EXPECT_TRUE(leader().network.take<RegionProgress>(maker).empty());
-}
-
 }  // namespace
 }  // namespace pagepool

@@ -245,27 +245,5 @@ TEST_P(RoomForDrops, IsMadeByForgettingTheFirstThatMayGo) {
   EXPECT_EQ(make("18", "new"), Status::no_region);
 }
 
-class LostTablesAtLevel5 : public LostTables {
- protected:
-  void SetUp() override {
-    const StoreKeys keys(PoolId{1});
-    etcd.keys[keys.head()] = encode_head({.resigned = true, .level = kLevels.oldest});
-    start(4);
-  }
-};
-
-TEST_F(LostTablesAtLevel5, StoreOnlyWhatReleaseFiveReads) {
-  ASSERT_EQ(status()["format"]["level"], 5);
-  share("17");
-  const RegionRecord record = table().regions().begin()->second;
-  EXPECT_EQ(record.job, "17");
-  EXPECT_EQ(record.users, TableUsers{});
-  drop();
-  share("17");
-  expire();
-  EXPECT_THAT(remembered(), testing::IsEmpty());
-  for (const char* job : {"17", "18", ""}) EXPECT_EQ(make(job), Status::no_region) << job;
-}
-
 }  // namespace
 }  // namespace pagepool

@@ -49,31 +49,6 @@ TEST_F(Tickets, OutlastTheirLeaderAndTheNextHasAnotherKey) {
   EXPECT_NE(view.ranges.keys[0].key, view.ranges.keys[1].key);
 }
 
-TEST_F(Tickets, Level5HasNeitherThemNorRanges) {
-  start_at(kLevel6 - 1, 3);
-  const std::string nothing = codec::encode(ClientRanges{});
-  const Enrolled first = enrol(1);
-  EXPECT_EQ(first.ticket, 0);
-  EXPECT_FALSE(has_ticket(table().clients().at(first.client)));
-  EXPECT_EQ(codec::encode(join().ranges), nothing);
-  admin({{"command", "fence"}, {"host", raw(first.client)}});
-  const View view = news().at(0).message;
-  EXPECT_THAT(view.retired, ElementsAre(first.client));
-  EXPECT_EQ(codec::encode(view.ranges), nothing);
-}
-
-TEST_F(Tickets, AClientFromBeforeTheUpgradeKeepsItsNonce) {
-  start_at(kLevel6 - 1, 3);
-  const ClientId early = enrol(77).client;
-  ASSERT_EQ(admin({{"command", "upgrade"}, {"level", kLevel6}})["ok"], true);
-  const Enrolled late = enrol(2);
-  EXPECT_EQ(enrol(77, early).ticket, 0);
-  const View view = join();
-  EXPECT_THAT(view.enrolled, ElementsAre(testing::FieldsAre(early, 77)));
-  EXPECT_THAT(enrolled_by(view), ElementsAre(early, late.client));
-  EXPECT_TRUE(fits(view, late));
-}
-
 TEST_F(Tickets, AJobsStartAndItsFenceEachTakeOneRange) {
   constexpr uint64_t kTasks = 500;
   start(24, {.shards = 3});

@@ -9,8 +9,8 @@ class JobAtOnce : public MixedStage {
  protected:
   static constexpr uint64_t kGuests = 3000;
 
-  void start_job_at(uint32_t level) {
-    start_at(level, 8, {.shards = 64});
+  void start_job() {
+    start_at(kLevels.newest, 8, {.shards = 64});
     agent_ = leader().connect(Role::kClient, now);
     std::ignore = ask<Enrolled>(agent_, Enrol{"agent", kGuests + 1});
     for (uint64_t guest = 1; guest <= kGuests; ++guest) carry(guest, Enrol{"task", guest});
@@ -26,18 +26,8 @@ class JobAtOnce : public MixedStage {
   LinkId agent_{};
 };
 
-TEST_F(JobAtOnce, JoinsAndLeavesAtThePaceOfItsNews) {
-  start_job_at(kLevel6 - 1);
-  run_for(settings.heartbeat);
-  EXPECT_LT(others(), kGuests / 3);
-  run_until([&] { return others() == kGuests; }, 300ms);
-  for (uint64_t guest = 1; guest <= kGuests; ++guest) carry(guest, Leave{});
-  EXPECT_GT(others(), kGuests / 3);
-  run_until([&] { return others() == 0; }, 100ms);
-}
-
 TEST_F(JobAtOnce, WithTicketsGoesFasterButNeverAllInOneTurn) {
-  start_job_at(kLevel6);
+  start_job();
   EXPECT_LT(others(), kGuests / 3);
   run_until([&] { return others() == kGuests; }, 60ms);
   run_for(100ms);
@@ -47,7 +37,7 @@ TEST_F(JobAtOnce, WithTicketsGoesFasterButNeverAllInOneTurn) {
 }
 
 TEST_F(JobAtOnce, HoldsUpNoDirectClientAndEnrolsNoGuestThatHasGone) {
-  start_job_at(kLevel6);
+  start_job();
   const size_t before = others();
   deliver(leader().directory, leader().connect(Role::kClient, now), Enrol{"direct", kGuests + 2}, now);
   EXPECT_EQ(others(), before + 1);
@@ -58,7 +48,7 @@ TEST_F(JobAtOnce, HoldsUpNoDirectClientAndEnrolsNoGuestThatHasGone) {
 
 TEST_F(JobAtOnce, ReturnsToANewLeaderAgentByAgentAndBehindItsShards) {
   constexpr uint64_t kAgents = 60;
-  start_at(kLevel6, 8, {.shards = 64});
+  start_at(kLevels.newest, 8, {.shards = 64});
   std::vector<Enrol> agents;
   for (uint64_t nonce = 1; nonce <= kAgents; ++nonce) {
     agent_ = leader().connect(Role::kClient, now);

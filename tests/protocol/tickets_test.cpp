@@ -12,15 +12,9 @@ TEST(Tickets, AreTheHmacOfTheId) {
   EXPECT_EQ(ticket_of(ClientId{7}, {0x0123456789abcdef, 42}), 0x8eb1f74e2f50448d);
 }
 
-TEST(PackedIds, KeepRangesInAnyOrderAndLevel5ListsEachId) {
+TEST(PackedIds, KeepRangesInAnyOrder) {
   const std::vector<Range> ranges{{1000, 1002}, {3, 4}, {uint64_t{1} << 60U, (uint64_t{1} << 60U) + 1}};
-  for (const uint32_t level : {kLevel6 - 1, kLevel6}) {
-    std::vector<ClientId> listed;
-    PackedIds packed;
-    put_ids(ranges, level, listed, packed);
-    EXPECT_EQ(listed.size(), level < kLevel6 ? 4 : 0);
-    EXPECT_EQ(unpack_ids(packed, listed), ranges);
-  }
+  EXPECT_EQ(unpack_ids(pack_ids(ranges)), ranges);
 }
 
 TEST(ClientDigest, OfARangeIsThatOfItsIds) {

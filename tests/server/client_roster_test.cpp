@@ -37,7 +37,7 @@ TEST(ClientRoster, ItNamesEachRetiredClientOnce) {
   roster.follow(
       {.complete = true, .enrolled = {{kEarly, 1}, {kAbsent, 2}, {kLate, 3}}, .newest_client = kLate});
   View view{.newest_client = kLate};
-  view.retired = {kAbsent};
+  view.ranges.retired = {raw(kAbsent), 1};
   EXPECT_EQ(roster.follow(view), Clients{ids_of(kAbsent)});
   EXPECT_EQ(roster.follow(view), Clients{});
   EXPECT_EQ(roster.follow({.complete = true, .enrolled = {{kEarly, 1}}, .newest_client = kLate}),
@@ -47,9 +47,10 @@ TEST(ClientRoster, ItNamesEachRetiredClientOnce) {
 TEST(ClientRoster, ItsDigestDependsOnWhatItHoldsAndNotOnHowThatCame) {
   ClientRoster gradual;
   gradual.follow({.complete = true, .enrolled = {{kEarly, 1}, {kAbsent, 2}, {kLate, 3}}});
-  gradual.follow({.retired = {kAbsent, kLate}, .timed_out = {kAbsent}});
+  gradual.follow({.ranges = {.retired = pack_ids(Clients{ids_of(kAbsent), ids_of(kLate)}),
+                             .timed_out = {raw(kAbsent), 1}}});
   ClientRoster at_once;
-  at_once.follow({.complete = true, .enrolled = {{kEarly, 1}}, .timed_out = {kAbsent}});
+  at_once.follow({.complete = true, .enrolled = {{kEarly, 1}}, .ranges = {.timed_out = {raw(kAbsent), 1}}});
   EXPECT_EQ(gradual.digest().parts(), at_once.digest().parts());
 
   at_once.follow({.complete = true, .enrolled = {{kEarly, 9}}, .timed_out = {kAbsent}});

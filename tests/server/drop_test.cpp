@@ -29,7 +29,7 @@ TEST_F(ClosedRegions, AGoneClientsUnfinishedWriteHoldsUpAFenceAndItsRegionsSealB
   write(connect_client(1), 1, 1, 0xaa);
   View view{.self = kSelf, .position = {1, 2}, .horizon = Epoch{1}, .newest = kThird};
   view.newest_client = kNewestClient;
-  view.retired = {ClientId{1}};
+  view.ranges.retired = {1, 1};
   view.closed_region = region_of(kPage);
   tell(directory(), view);
   const Report report = network_.take<Report>(directory()).back().message;

@@ -11,7 +11,7 @@ class GuestStanding : public ShardStage {
     const LinkId agent = connect_client(1);
     View view{.self = kSelf, .position = {1, 2}, .horizon = Epoch{1}, .newest = kThird};
     view.newest_client = kNewestClient;
-    view.retired = {guest};
+    view.ranges.retired = {raw(guest), 1};
     tell(directory(), view);
     return agent;
   }

@@ -36,7 +36,7 @@ class ManyClients : public ShardStage {
   void retire_from(uint64_t first) {
     View view{.self = kSelf, .position = {1, 1}, .horizon = Epoch{1}, .newest = kThird};
     view.newest_client = kNewestClient;
-    for (uint64_t client = first; client <= kClients; ++client) view.retired.push_back(ClientId{client});
+    view.ranges.retired = {first, kClients + 1 - first};
     tell(directory(), view);
   }
 };

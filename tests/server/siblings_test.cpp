@@ -223,7 +223,7 @@ TEST_F(OneHeartbeat, BringsNewsOfClientsToEveryShardAndSaysThatItHas) {
   start();
   position.index = 11;
   View news = for_siblings_of(0);
-  news.retired = {kClient};
+  news.ranges.retired = {raw(kClient), 1};
   news.is_unhurried = true;
   tell(0, news);
   std::ignore = threads[2].shard.on_turn(now);

@@ -11,7 +11,7 @@ class RunningImage : public ShardStage {
  protected:
   void join(const Placement& placement) {
     network_.set_clock_id(ClockId{1});
-    format_level_ = kLevel6;
+    format_level_ = kLevels.newest;
     start(placement);
     client_ = connect_client(1);
   }
@@ -283,7 +283,7 @@ TEST_F(RunningImage, CannotForgetAChangeThatItHasReported) {
                          .newest = kThird,
                          .newest_client = kNewestClient,
                          .closed_region = 1,
-                         .format_level = kLevel6});
+                         .format_level = kLevels.newest});
   EXPECT_EQ(network_.take<Report>(directory()).back().message.unanchored, 2);
   anchor(kSecond);
   const Report report = network_.take_one<Report>(directory());
@@ -299,7 +299,7 @@ TEST_F(RunningImage, CallsNoWriteRefusedForASealWithoutItsBackupsWord) {
                          .newest = kThird,
                          .newest_client = kNewestClient,
                          .sealed_regions = {1},
-                         .format_level = kLevel6});
+                         .format_level = kLevels.newest});
   write(client_, 1, 1, 1);
   EXPECT_TRUE(is_unanswered(client_));
   anchor(kSecond);

@@ -6,17 +6,16 @@ namespace {
 
 class StandingRefusals : public ShardStage {
  protected:
-  void place(const Placement& placement, uint32_t level = kLevel6, Range range = kRun) {
+  void place(const Placement& placement, Range range = kRun) {
     View view{.self = kSelf, .position = {1, 1}, .horizon = placement.epoch, .newest = kThird};
     view.runs.push_back({range, placement});
     view.newest_client = kNewestClient;
-    view.format_level = level;
     tell(directory(), view);
   }
 
-  LinkId begin(const Placement& placement, uint32_t level = kLevel6) {
+  LinkId begin(const Placement& placement) {
     start(placement);
-    place(placement, level);
+    place(placement);
     return connect_client(1);
   }
   size_t notices(LinkId client) { return network_.take<TryAgain>(client).size(); }
@@ -31,7 +30,7 @@ TEST_F(StandingRefusals, ABackupSaysWhenItIsPromotedAndNotBefore) {
   }
   Placement other = pair(kThird, kSelf, 2);
   other.extent = kRun.end;
-  place(other, kLevel6, {kRun.end, kRun.end + 100});
+  place(other, {kRun.end, kRun.end + 100});
   EXPECT_EQ(notices(client), 0);
   place(pair(kSelf, kThird, 3));
   EXPECT_EQ(notices(client), 1);
@@ -56,14 +55,6 @@ TEST_F(StandingRefusals, NoneStandsForARunThatIsInService) {
   const Answer refusal = answer(client);
   EXPECT_EQ(refusal.verdict, Verdict::kBusy);
   EXPECT_FALSE(refusal.stands);
-}
-
-TEST_F(StandingRefusals, NoneStandsWhileClientsMayBeOlder) {
-  const LinkId client = begin(pair(kSecond, kSelf, 1), kLevel6 - 1);
-  read(client, 1);
-  EXPECT_FALSE(answer(client).stands);
-  place(pair(kSelf, kThird, 3), kLevel6 - 1);
-  EXPECT_EQ(notices(client), 0);
 }
 
 }  // namespace

@@ -42,9 +42,7 @@ bool Waits::inherit(Slot slot, Instant now) {
 
 void Waits::pause(Slot slot, Instant now) { pause_for(slot, flights_[slot].backoff.take_pause(), now); }
 
-// An older shard does not say when a failover has ended, so it must be asked often.
 void Waits::pause_after_refusal(Slot slot, Instant now) {
-  if (routes_.directory.format_level() < kLevel6) return pause(slot, now);
   Flight& flight = flights_[slot];
   const Duration spent = now - flight.attempt.ticket.sent;
   pause_for(slot, flight.backoff.take_growing_pause(spent, flight.deadline - now), now);

@@ -1,7 +1,6 @@
 #include "client_core/routing/region_calls.h"
 
 #include "protocol/levels.h"
-#include "protocol/name_scope.h"
 
 namespace pagepool {
 
@@ -40,13 +39,6 @@ bool RegionCalls::on_reply(RegionReply& reply) {
       return true;
     }
     mappings_.open(reply);
-  }
-  if (reply.status == Status::ok && call.verb == RegionVerb::kTakeOver && is_for_all_jobs(profile_.name) &&
-      reply.message.empty()) {
-    finish(Status::unavailable,
-           "a directory of release 0.5.0 leads, which cannot fence all who have written as " + profile_.name +
-               ": upgrade the directories first");
-    return true;
   }
   if (call.verb == RegionVerb::kDescribe && reply.facts.size() != reply.regions.size()) return false;
   const bool dropped = reply.status == Status::ok && call.verb == RegionVerb::kDrop;

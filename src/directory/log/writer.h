@@ -23,7 +23,7 @@ class LogWriter {
 
   /// Applies `change` to the table and queues it.
   void record(const Change& change);
-  /// From level 6, records a Mark if anything has been recorded since the last.
+  /// Records a Mark if anything has been recorded since the last.
   void mark();
   /// For Mark::vouched.
   void on_vouched(uint64_t index) { vouched_ = std::max(vouched_, index); }

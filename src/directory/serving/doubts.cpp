@@ -14,8 +14,7 @@ using transition::Fate;
 bool may_be_old(const ShardRecord& former, const Join& join, const Term& term) {
   // A running process that has gone back with its machine has fewer heartbeats than the leader has heard.
   if (former.process == join.process && former.member.id == join.predecessor)
-    return term.format_level() >= kLevel6 &&
-           (join.machine.has_gone_back || join.heartbeats < former.heartbeats);
+    return join.machine.has_gone_back || join.heartbeats < former.heartbeats;
   const bool is_last = join.predecessor == kNoShard && former.member.id == join.retained_copies.back();
   // The setting says only that no hypervisor hides.
   if (is_last && term.settings.bare_metal && !join.machine.may_be_virtual) return false;
@@ -24,8 +23,7 @@ bool may_be_old(const ShardRecord& former, const Join& join, const Term& term) {
 
 bool is_behind(const Term& term, const ShardEntry& member, const Join& join) {
   const uint64_t remembered = join.shard == member.id() ? join.heartbeats : 0;
-  return term.format_level() >= kLevel6 &&
-         remembered < std::max(member.record.heartbeats, term.watch.contact(member.id()).heartbeats);
+  return remembered < std::max(member.record.heartbeats, term.watch.contact(member.id()).heartbeats);
 }
 
 // It asks the repair rule itself, so that nobody is advised to give a word that would change nothing.

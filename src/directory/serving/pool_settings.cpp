@@ -43,8 +43,6 @@ bool has_forgotten_bare_metal(const SettingsRecord& record) {
 
 std::optional<std::string> PoolSettings::change(const Settings& next) {
   if (auto hazard = find_hazard(term_.settings, next)) return hazard;
-  if (next.require_zones && !term_.settings.require_zones && term_.format_level() < kLevel6)
-    return "an older program would ignore require_zones: run 'pagepool upgrade' first";
   SettingsRecord record{pool_values(next), term_.longest(), term_.table.settings().former};
   std::string changes;
   for (const SettingEntry& entry : setting_entries()) {

@@ -72,7 +72,7 @@ void TableNames::stamp_new(RegionRecord& record, ClientId caller, bool is_table)
 
 void TableNames::add_user(RegionRecord& record, ClientId caller) const {
   const auto client = term_.table.clients().find(caller);
-  if (term_.format_level() < kLevel6 || client == term_.table.clients().end()) return;
+  if (client == term_.table.clients().end()) return;
   TableUsers& users = record.users;
   if (!has_users(record)) {
     users.first = client_id(client->second);
@@ -116,7 +116,7 @@ void TableNames::on_expiry(const RegionRecord& record) {
 
 // A region that bars nobody is remembered for the day that it is restored.
 void TableNames::remember(const RegionRecord& record, Barred barred, bool has_expired) {
-  if (term_.format_level() < kLevel6 || record.restoring) return;
+  if (record.restoring) return;
   std::vector<std::string> jobs = record.users.jobs;
   if (!record.job.empty() && std::ranges::count(jobs, record.job) == 0) jobs.push_back(record.job);
   if (barred == Barred::kNobody && (jobs.empty() || refuses_another_table())) return;

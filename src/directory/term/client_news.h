@@ -33,7 +33,7 @@ class ClientNews {
   void close(uint64_t index, ClientId newest, Instant now);
 
   /// Adds the batches after `index`. A shard that already has some of them ends up with the same list.
-  void add_to(View& view, uint64_t index, uint32_t level) const;
+  void add_to(View& view, uint64_t index) const;
   /// The last batch that was closed by `time`, or null.
   [[nodiscard]] const Batch* closed_by(Instant time) const;
   void forget_through(uint64_t index);

@@ -18,7 +18,7 @@ const RangeMap<Placement>::Entry* WaitingClients::closed_run(PageKey key, bool w
 
 bool WaitingClients::add(LinkId link, const Access& access) {
   const bool writes = is_write(access.operation);
-  const auto* run = context_.table.format_level >= kLevel6 ? closed_run(access.key, writes) : nullptr;
+  const auto* run = closed_run(access.key, writes);
   if (run == nullptr) return false;
   auto& links =
       waits_.try_emplace({run->range.first, writes}, Wait{run->range, run->value.epoch}).first->second.links;
