@@ -132,6 +132,7 @@ class Partners {
     LinkId bulk = kNoLink;
     Instant heard{};  ///< On any link.
     std::shared_ptr<Siblings::LastWord> server_heard;
+    std::shared_ptr<Siblings::LastWord> server_asked;
     Instant pinged{};
     Instant grant_used = Instant::min();
     Instant needed{};
