@@ -137,8 +137,7 @@ class Partners {
     Instant grant_used = Instant::min();
     Instant needed{};
     uint32_t missed_heartbeats = 0;
-    uint32_t breaks = 0;    ///< Of the link for writes, since that was last heard.
-    int64_t confirmed = 0;  ///< What that link has brought since the last heartbeat, but for Pongs.
+    uint32_t breaks = 0;  ///< Of the link for writes, since that was last heard.
     bool suspected = false;
     bool full = false;
     bool grant_wanted = false;
