@@ -66,11 +66,17 @@ class Relay {
     bool rides = false;       ///< It is a read that waits to share another attempt, or for that one's answer.
     bool holds_back = false;  ///< It has been sent, and like reads wait for it to end.
     SharedReads::Kind kind{};
+    LinkId line{};  ///< Its link, or what stands for a server whose window it waits for.
+    std::array<ServerWindow*, 2> crosses{};  ///< Once it has been sent.
   };
   using Passages = Slots<Passage, uint64_t{1} << 24U>;
 
-  [[nodiscard]] bool must_wait(const ShardLink& link, bool writes, Instant now) const;
-  void line_up(const Access& access, Bytes payload, Instant now);
+  /// The line that it must join, or none. It need not queue again for the one that it has just `left`.
+  [[nodiscard]] LinkId line_for(const ShardLink& link, ShardId backup, bool writes, Instant now,
+                                LinkId left = kNoLink);
+  [[nodiscard]] bool may_leave(LinkId line, Instant now) const;
+  void leave_windows(Passage& passage, bool is_answered, Instant now);
+  void line_up(LinkId line, const Access& access, Bytes payload, Instant now);
   void on_left_line(Passage& passage);
   /// Sends like reads that were held back, or puts them in line.
   void resume(std::vector<Access> reads, Instant now);
@@ -85,8 +91,8 @@ class Relay {
   }
   void pass_on(Slot slot, Answer answer, Bytes payload, bool packed, bool named, Instant now);
   void send(ShardLink& link, Access& access, Bytes payload, Instant now);
-  /// False if some attempts are left in line.
-  [[nodiscard]] bool send_from_lines(Instant now);
+  /// Returns when to look at the lines again.
+  [[nodiscard]] Instant send_from_lines(Instant now);
   [[nodiscard]] Instant give_up_overdue(Instant now);
   [[nodiscard]] uint64_t begin(const Passage& passage);
   /// Frees the slot, and returns the guest if it is still here.
@@ -106,6 +112,8 @@ class Relay {
   std::optional<SharedCache::User> cache_;
   Passages passages_;
   Lines lines_;
+  absl::btree_map<LinkId, ServerWindow*> windows_;  ///< By the names of their lines.
+  Instant now_{};
   SharedReads shared_;
   absl::btree_set<LinkId> waiting_guests_;
   // The first and the last of a streak of redirections that have led nowhere.
