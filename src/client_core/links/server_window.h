@@ -43,6 +43,8 @@ class ServerWindow {
     }
   }
 
+  Instant next_question = Instant::min();  ///< About a stall.
+
  private:
   static constexpr Duration kTarget = 20ms;
   static constexpr double kHeadroom = 4;

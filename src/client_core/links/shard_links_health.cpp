@@ -51,6 +51,9 @@ Instant ShardLinks::look_for_stalls(bool busy, Instant now) {
       busy = busy || link.allowance.awaited() > 0;
       const bool heard = std::exchange(link.heard_since_look, false);
       if (heard || !link.ready() || link.question || link.allowance.awaited() == 0) continue;
+      // Once a health round for each server, or the question would add to the queue that it asks about.
+      if (now < link.server->next_question) continue;
+      link.server->next_question = now + health_round_of(settings_);
       renew(link, now);
     }
   }
