@@ -79,7 +79,15 @@ Instant ProbeRuns::repeat() {
   next_train_ = kNever;
   for (auto& [server, probe_run] : probe_runs_) {
     if (now >= probe_run.next_train) {
-      ask(probe_run.links[probe_run.trains++ % probe_run.links.size()], probe_run);
+      // A train goes to a few shards in turn, or it would fill the port that it is to test.
+      const size_t train = probe_run.trains++;
+      const size_t count = probe_run.shards.size();
+      const size_t some = (count + kTrainsInHealthRound - 2) / (kTrainsInHealthRound - 1);
+      ProbeRequest request{.probes = probe_run.probes};
+      for (size_t next = 0; next < some; ++next)
+        request.shards.push_back(probe_run.shards[(train / probe_run.links.size() * some + next) % count]);
+      if (const LinkId link = probe_run.links[train % probe_run.links.size()]; is_linked(link))
+        term_.outbox.send(link, request);
       const Duration gap =
           health_round_of(term_.settings) / kTrainsInHealthRound / std::ssize(probe_run.links);
       probe_run.next_train = std::max(probe_run.next_train + gap, now + gap / 2);
