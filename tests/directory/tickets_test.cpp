@@ -63,7 +63,7 @@ TEST_F(Tickets, AJobsStartAndItsFenceEachTakeOneRange) {
   const View fenced = news().at(0).message;
   EXPECT_THAT(fenced.ranges.retired, ElementsAre(1, kTasks));
   EXPECT_FALSE(fenced.is_unhurried);
-  EXPECT_TRUE(started.enrolled.empty() && fenced.retired.empty());
+  EXPECT_TRUE(started.enrolled.empty());
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ TEST(ClientRoster, ACompleteViewReplacesOnlyThePartsThatItDoesNotKeep) {
   roster.follow({.complete = true,
                  .enrolled = {{kEarly, 1}, {kLate, 2}},
                  .newest_client = kLate,
-                 .timed_out = {kAbsent}});
+                 .ranges = {.timed_out = {raw(kAbsent), 1}}});
   roster.follow({.complete = true,
                  .enrolled = {{kLater, 3}},
                  .newest_client = kLater,
@@ -47,13 +47,13 @@ TEST(ClientRoster, ItNamesEachRetiredClientOnce) {
 TEST(ClientRoster, ItsDigestDependsOnWhatItHoldsAndNotOnHowThatCame) {
   ClientRoster gradual;
   gradual.follow({.complete = true, .enrolled = {{kEarly, 1}, {kAbsent, 2}, {kLate, 3}}});
-  gradual.follow({.ranges = {.retired = pack_ids(Clients{ids_of(kAbsent), ids_of(kLate)}),
+  gradual.follow({.ranges = {.retired = pack_ids(std::vector{ids_of(kAbsent), ids_of(kLate)}),
                              .timed_out = {raw(kAbsent), 1}}});
   ClientRoster at_once;
   at_once.follow({.complete = true, .enrolled = {{kEarly, 1}}, .ranges = {.timed_out = {raw(kAbsent), 1}}});
   EXPECT_EQ(gradual.digest().parts(), at_once.digest().parts());
 
-  at_once.follow({.complete = true, .enrolled = {{kEarly, 9}}, .timed_out = {kAbsent}});
+  at_once.follow({.complete = true, .enrolled = {{kEarly, 9}}, .ranges = {.timed_out = {raw(kAbsent), 1}}});
   EXPECT_NE(gradual.digest().parts(), at_once.digest().parts()) << "another process has that id";
 }
 
