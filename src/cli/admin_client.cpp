@@ -37,7 +37,6 @@ std::string no_leader_among(const std::vector<DirectoryEntry>& directories) {
 AdminClient::AdminClient(const Config& config, Bookmark seen, Role role)
     : directories_(config.directories),
       link_timeout_(config.settings.link_timeout),
-      role_(role),
       endpoint_(loop_, config, role) {
   mailbox_.seen = seen;
   endpoint_.attach(mailbox_);

@@ -42,7 +42,6 @@ class AdminClient {
 
   std::vector<DirectoryEntry> directories_;
   Duration link_timeout_;
-  Role role_;
   size_t current_ = 0;
   LinkId link_{};
   Loop loop_;
