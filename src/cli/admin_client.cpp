@@ -69,8 +69,20 @@ json AdminClient::call(const json& request, Duration patience) {
 }
 
 std::optional<uint32_t> AdminClient::agree_on_level() {
-  std::ignore = try_one_directory(json{{"command", "status"}}.dump());
+  const LinkId link = endpoint_.dial(directories_.front().address);
+  await([this] { return endpoint_.handshakes().agreed_level.has_value(); });
+  endpoint_.close(link);
   return endpoint_.handshakes().agreed_level;
+}
+
+void AdminClient::await(const std::function<bool()>& is_done) {
+  const Instant deadline = clock_now() + link_timeout_;
+  Loop::Events events;
+  for (Instant due = loop_.settle(); !is_done() && !mailbox_.closed && clock_now() < deadline;
+       due = loop_.settle()) {
+    loop_.wait(std::min(due, deadline) - clock_now(), events);
+    loop_.dispatch(events);
+  }
 }
 
 // With one call on a link at a time, and the link closed when that goes unanswered, no reply can be a late
@@ -80,13 +92,7 @@ std::optional<json> AdminClient::try_one_directory(const std::string& request) {
   mailbox_.closed.reset();
   if (link_ == kNoLink) link_ = endpoint_.dial(directories_[current_].address);
   endpoint_.send(link_, AdminCall{request, mailbox_.seen, own_user()});
-  const Instant deadline = clock_now() + link_timeout_;
-  Loop::Events events;
-  for (Instant due = loop_.settle(); !mailbox_.reply && !mailbox_.closed && clock_now() < deadline;
-       due = loop_.settle()) {
-    loop_.wait(std::min(due, deadline) - clock_now(), events);
-    loop_.dispatch(events);
-  }
+  await([this] { return mailbox_.reply.has_value(); });
   if (!mailbox_.reply || mailbox_.closed) {
     endpoint_.close(std::exchange(link_, kNoLink));
     current_ = (current_ + 1) % directories_.size();

@@ -24,6 +24,10 @@ class AdminClient {
   }
   /// The format level that the first directory and this program agree on, whether or not it leads.
   [[nodiscard]] std::optional<uint32_t> agree_on_level();
+  /// Whether the last directory that it has reached accepts just the keys that it has for its role.
+  [[nodiscard]] bool has_met_same_keys() const { return endpoint_.has_met_same_keys(); }
+  /// The one that answered the last call.
+  [[nodiscard]] const DirectoryEntry& leader() const { return directories_[current_]; }
 
  private:
   struct Mailbox final : Machine {
@@ -39,6 +43,8 @@ class AdminClient {
   };
 
   std::optional<nlohmann::json> try_one_directory(const std::string& request);
+  /// Runs the loop until `is_done`, or the link closes or times out.
+  void await(const std::function<bool()>& is_done);
 
   std::vector<DirectoryEntry> directories_;
   Duration link_timeout_;

@@ -10,6 +10,7 @@
 
 #include "base/standard_error.h"
 #include "pagepool/pagepool.hpp"
+#include "protocol/names.h"
 #include "runtime/units.h"
 
 namespace pagepool {
@@ -35,7 +36,11 @@ CLI::Option* add_option(CLI::App& app, const std::string& name, const Command::T
                         const std::string& help) {
   const auto store = [name, store = target.store](const CLI::results_t& texts) {
     try {
-      for (const std::string& text : texts) store(text);
+      for (const std::string& text : texts) {
+        // A script's variable that is not set must not pass for an option that was left out.
+        if (text.empty()) throw Error(Status::invalid, "it must not be empty");
+        store(text);
+      }
     } catch (const Error& error) {
       throw CLI::ValidationError(name, error.what());
     }
@@ -71,7 +76,7 @@ Exit exit_for(Status status) {
 }
 
 Exit fail(const Invocation& call, std::optional<Status> status, std::string_view message) {
-  print_error(fmt::format("pagepool: {}\n", message));
+  print_error(fmt::format("pagepool: {}\n", escape_c1_controls(message)));
   if (call.json) call.report({{"error", message}, {"status", status ? to_string(*status) : "failed"}}, "");
   return status ? exit_for(*status) : Exit::kFailed;
 }
@@ -113,7 +118,7 @@ Exit parse_and_run(Command::Program& program, std::span<char*> arguments) {
 
 void Invocation::report(const nlohmann::json& result, std::string_view text) const {
   const std::string output =
-      (json ? result.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) : std::string(text)) +
+      escape_c1_controls(json ? result.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) : text) +
       '\n';
   if (std::fwrite(output.data(), 1, output.size(), stdout) != output.size() || std::fflush(stdout) != 0)
     print_error(

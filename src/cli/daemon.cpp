@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "protocol/names.h"
 #include "service/log_queue.h"
 
 namespace pagepool {
@@ -32,7 +33,7 @@ class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
 Endpoint::Log log_to(spdlog::sink_ptr sink, const std::string& name) {
   auto logger = std::make_shared<spdlog::logger>(name, std::move(sink));
   logger->set_pattern("%Y-%m-%d %H:%M:%S.%f %n: %v");
-  return [logger](std::string_view line) { logger->info("{}", line); };
+  return [logger](std::string_view line) { logger->info("{}", escape_c1_controls(line)); };
 }
 
 }  // namespace

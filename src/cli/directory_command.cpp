@@ -6,6 +6,7 @@
 #include "cli/daemon.h"
 #include "cli/directory_survey.h"
 #include "pagepool/pagepool.hpp"
+#include "runtime/links/handshake.h"
 #include "runtime/units.h"
 #include "service/etcd/etcd_store.h"
 #include "service/monitoring/directory_pages.h"
@@ -30,6 +31,18 @@ EtcdCluster with_present_members(EtcdCluster etcd, const Invocation& call, const
   return etcd;
 }
 
+OwnKeys keys_in(const Credentials& credentials) {
+  OwnKeys own;
+  for (const Role role : kRoles) {
+    std::vector<uint64_t> prints;
+    std::ranges::transform(credentials.all_keys(role), std::back_inserter(prints), fingerprint);
+    if (credentials.spares_are_previous) std::ranges::reverse(prints);
+    if (prints.size() == 2) own.rotating.push_back({prints[0], prints[1]});
+    own.accepted.insert(own.accepted.end(), prints.begin(), prints.end());
+  }
+  return own;
+}
+
 /// A Directory on a thread of its own, joined to the network and to etcd.
 class DirectoryProcess {
  public:
@@ -46,6 +59,7 @@ class DirectoryProcess {
         store_(etcd, [this](StoreAnswer answer) { deliver(std::move(answer)); }),
         directory_(endpoint_, store_, config.settings, own.name, random_value<uint64_t>(),
                    endpoint_.handshakes()) {
+    directory_.set_keys(keys_in(config.credentials));
     directory_.set_survey([this] { return survey_.poll(); });
     endpoint_.listen(own.address);
     endpoint_.attach(directory_);

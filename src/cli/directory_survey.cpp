@@ -1,6 +1,6 @@
 #include "cli/directory_survey.h"
 
-#include "cli/admin_client.h"
+#include "cli/directory_check.h"
 #include "runtime/units.h"
 #include "service/etcd/gateway.h"
 
@@ -11,26 +11,65 @@ using nlohmann::json;
 
 constexpr Duration kSurveyHoldsFor = 1s;
 
-/// A standby answers no command, but it completes the handshake.
-bool directory_runs(Config config, const DirectoryEntry& entry) try {
-  config.directories = {entry};
-  return AdminClient(config).agree_on_level().has_value();
+/// etcd's members, as that at `address` lists them. Empty unless it is in a quorum.
+json members_by(const Config& config, const Address& address) try {
+  const EtcdCertificate certificate(EtcdCluster(config, {}).secret);
+  EtcdGateway member(address, certificate, config.settings.link_timeout);
+  if (!member.has_quorum()) return json::array();
+  return member.post("/v3/cluster/member/list", json::object()).value().at("members");
 } catch (const std::exception&) {
-  return false;
+  return json::array();
 }
 
-bool member_serves(const Config& config, const DirectoryEntry& entry) try {
-  const EtcdCertificate certificate(EtcdCluster(config, {}).secret);
-  return EtcdGateway(entry.etcd_client, certificate, config.settings.link_timeout).has_quorum();
-} catch (const std::exception&) {
-  return false;
+json describe(const std::string& name, json address, DirectoryProbe directory, bool votes) {
+  return {{"name", name},
+          {"address", std::move(address)},
+          {"runs", directory.runs},
+          {"has_other_keys", directory.has_other_keys},
+          {"etcd_in_quorum", votes}};
+}
+
+/// A member that has been added since the file was written still counts towards etcd's majority.
+json describe_stranger(const Config& config, const json& member) {
+  const std::string url = member.value("clientURLs", json::array({""})).at(0);
+  const bool votes =
+      !url.empty() && !members_by(config, parse_address(url.substr(url.rfind('/') + 1))).empty();
+  return describe(member.at("name"), nullptr, {}, votes);
+}
+
+json list_directories(const Config& config, const std::string& own_name) {
+  std::vector<std::pair<std::future<DirectoryProbe>, std::future<json>>> answers;
+  answers.reserve(config.directories.size());
+  for (const DirectoryEntry& entry : config.directories) {
+    const auto probe = [&] {
+      return entry.name == own_name ? DirectoryProbe{.runs = true} : probe_directory(config, entry);
+    };
+    answers.emplace_back(std::async(std::launch::async, probe),
+                         std::async(std::launch::async, members_by, config, entry.etcd_client));
+  }
+  json listed = json::array();
+  std::map<std::string, json> strangers;
+  for (auto& [directory, members] : answers) {
+    const DirectoryEntry& entry = config.directories.at(listed.size());
+    const json known = members.get();
+    listed.push_back(describe(entry.name, format_address(entry.address), directory.get(), !known.empty()));
+    for (const json& member : known) {
+      // A founder has no name until it has started.
+      const std::string name = member.value("name", "");
+      if (!name.empty() && !member.value("isLearner", false) &&
+          std::ranges::count(config.directories, name, &DirectoryEntry::name) == 0)
+        strangers[name] = member;
+    }
+  }
+  for (const auto& [name, member] : strangers) listed.push_back(describe_stranger(config, member));
+  return listed;
 }
 
 }  // namespace
 
 std::optional<std::string> DirectorySurvey::poll() {
   const std::shared_future<Result> result = current();
-  return result.wait_for(0s) == std::future_status::ready ? std::optional(result.get().reply) : std::nullopt;
+  return result.wait_for(0s) == std::future_status::ready ? std::optional(result.get().text()) : std::nullopt;
 }
 
 std::shared_future<DirectorySurvey::Result> DirectorySurvey::current() {
@@ -43,33 +82,23 @@ std::shared_future<DirectorySurvey::Result> DirectorySurvey::current() {
 }
 
 DirectorySurvey::Result DirectorySurvey::survey() const {
-  const Config config = config_();
-  std::vector<std::pair<std::future<bool>, std::future<bool>>> answers;
-  answers.reserve(config.directories.size());
-  for (const DirectoryEntry& entry : config.directories) {
-    answers.emplace_back(std::async(std::launch::async,
-                                    [&] { return entry.name == own_name_ || directory_runs(config, entry); }),
-                         std::async(std::launch::async, [&] { return member_serves(config, entry); }));
-  }
-  json listed = json::array();
-  size_t running = 0;
-  size_t voting = 0;
-  for (auto& [directory, member] : answers) {
-    const DirectoryEntry& entry = config.directories.at(listed.size());
-    const bool runs = directory.get();
-    const bool votes = member.get();
-    running += runs ? 1 : 0;
-    voting += votes ? 1 : 0;
-    listed.push_back({{"name", entry.name},
-                      {"address", format_address(entry.address)},
-                      {"runs", runs},
-                      {"etcd_in_quorum", votes}});
-  }
+  const Instant began = clock_now();
+  const json listed = list_directories(config_(), own_name_);
+  const auto count = [&](const char* field) -> size_t {
+    return std::count_if(listed.begin(), listed.end(),
+                         [&](const json& row) -> bool { return row.at(field); });
+  };
   // A pool of one or two was built with no etcd member to spare, so it is at its best with all of them.
   const size_t all = listed.size();
-  const bool at_risk = running < std::min<size_t>(2, all) || voting < std::min(all / 2 + 2, all);
-  const json reply{{"directories", listed}, {"directories_at_risk", at_risk}};
-  return {reply.dump(-1, ' ', false, json::error_handler_t::replace), clock_now()};
+  const bool at_risk =
+      count("runs") < std::min<size_t>(2, all) || count("etcd_in_quorum") < std::min(all / 2 + 2, all);
+  return {{{"directories", listed}, {"directories_at_risk", at_risk}}, began, clock_now()};
+}
+
+std::string DirectorySurvey::Result::text() const {
+  json aged = reply;
+  aged["survey_age_us"] = (clock_now() - began) / 1us;
+  return aged.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 }  // namespace pagepool

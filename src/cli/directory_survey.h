@@ -2,6 +2,7 @@
 
 #include <future>
 #include <mutex>
+#include <nlohmann/json.hpp>
 
 #include "service/etcd/cluster.h"
 
@@ -18,12 +19,15 @@ class DirectorySurvey {
   /// The reply to the `directories` command. Empty while the survey runs, so call again.
   [[nodiscard]] std::optional<std::string> poll();
   /// The same, once it is there.
-  [[nodiscard]] std::string await() { return current().get().reply; }
+  [[nodiscard]] std::string await() { return current().get().text(); }
 
  private:
   struct Result {
-    std::string reply;
+    nlohmann::json reply;
+    Instant began{};
     Instant ended{};
+
+    [[nodiscard]] std::string text() const;
   };
 
   [[nodiscard]] std::shared_future<Result> current();

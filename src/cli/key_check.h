@@ -5,7 +5,8 @@
 
 namespace pagepool {
 
-/// Throws unless the leader and every server that may still serve accept the keys that `config` uses.
+/// Throws unless every directory and agent, and every server that may still serve, accepts the keys that
+/// `config` uses.
 void require_keys_everywhere(const Config& config);
 /// The same for the leader alone.
 void require_keys_at_leader(const Config& config);

@@ -89,12 +89,12 @@ void declare_keys(const Command& program) {
         call, options->dir, [](Config& pool) { switch_over(pool.credentials); },
         "Once the programs that have only the old host key have ended, run 'pagepool keys finish'.");
   });
-  step("finish", "Third: forget the old keys, once every server has the new")
+  step("finish", "Third: forget the old keys, once every daemon has the new")
       .flag("--force", options->force, "Do not ask the pool")
       .run([options](const Invocation& call) {
         return rewrite(
             call, options->dir, [&](Config& pool) { finish(pool, options->force); },
-            "The old keys then open no link.");
+            "Once 'pagepool status --check' passes, the old keys open no link.");
       });
 }
 

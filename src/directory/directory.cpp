@@ -73,6 +73,7 @@ void Directory::follow_role(Instant now) {
   }
 }
 
+void Directory::set_keys(OwnKeys keys) { log_->set_keys(std::move(keys)); }
 bool Directory::leads() const { return leader_ != nullptr; }
 bool Directory::is_current(Instant now) const { return log_->is_current(now); }
 const std::optional<std::string>& Directory::halted() const { return log_->halted(); }

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "directory/log/key_history.h"
 #include "directory/store.h"
 #include "directory/survey.h"
 #include "protocol/levels.h"
@@ -49,6 +50,8 @@ class Directory final : public Machine {
   void on_store(const StoreAnswer& answer, Instant now);
   /// Without one, it does not know the `directories` command.
   void set_survey(Survey survey) { survey_ = std::move(survey); }
+  /// It does not lead while one of these is withdrawn.
+  void set_keys(OwnKeys keys);
 
   [[nodiscard]] bool leads() const;
   /// Whether it has committed, or caught up with the log, within the last `takeover`.

@@ -27,7 +27,7 @@ Leader::Leader(Network& network, ReplicatedLog& log, const Settings& settings, c
       regions_(term_, planner_.chooser, clients_, caches_, times_),
       traffic_(term_, times_),
       events_(term_),
-      admin_(term_, planner_, clients_, traffic_, corrupt_, settings_, survey, log.leader_name()) {
+      admin_(term_, planner_, clients_, traffic_, corrupt_, settings_, agents_, survey, log.leader_name()) {
   term_.add_event("leader", log.leader_name() + " leads" + describe_differences(settings, term_));
 }
 
@@ -143,7 +143,9 @@ bool Leader::from_stranger(LinkId link, Role role, const Frame& frame) {
     return call && Admin::is_open_to_clients(call->json) && from_operator(link, frame);
   }
   return dispatch<Enrol>(frame, [&](const Enrol& enrol) {
-    if (!disowns(link, enrol.seen) && !disowns(link, enrol.seen_by_others)) turnstile_.on_enrol(link, enrol);
+    if (disowns(link, enrol.seen) || disowns(link, enrol.seen_by_others)) return;
+    agents_.on_enrol(link, enrol);
+    turnstile_.on_enrol(link, enrol);
   });
 }
 

@@ -64,6 +64,7 @@ class Leader {
   Traffic traffic_;
   CorruptPages corrupt_{term_};
   TableEvents events_;
+  AgentKeys agents_{term_.outbox};
   Admin admin_;
   /// An answer takes a commit. While pages move these wait to share the beat's, which theirs would delay.
   std::vector<std::pair<LinkId, AdminCall>> calls_;

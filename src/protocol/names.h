@@ -1,8 +1,11 @@
 // The rule for the names of clients, regions, servers and zones.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <bit>
+#include <string>
 #include <string_view>
 
 namespace pagepool {
@@ -13,6 +16,21 @@ inline constexpr std::string_view kNameRule = "must have 1 to 255 bytes and no c
 [[nodiscard]] inline bool is_valid_name(std::string_view name) {
   const auto is_control = [](unsigned char letter) { return letter < ' ' || letter == '\x7f'; };
   return !name.empty() && name.size() <= kLongestName && std::ranges::none_of(name, is_control);
+}
+
+/// Spells U+0080 to U+009F as JSON may. A terminal obeys these too, and a name may have them.
+[[nodiscard]] inline std::string escape_c1_controls(std::string_view text) {
+  std::string escaped;
+  for (const char letter : text) {
+    const auto code = static_cast<unsigned char>(letter);
+    if (code >= 0x80 && code <= 0x9f && escaped.ends_with('\xc2')) {
+      escaped.pop_back();
+      escaped += fmt::format("\\u{:04x}", code);
+    } else {
+      escaped += letter;
+    }
+  }
+  return escaped;
 }
 
 [[nodiscard]] inline bool is_numeral(std::string_view text) {

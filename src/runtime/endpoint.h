@@ -65,6 +65,8 @@ class Endpoint final : public Network {
   /// How often each event has been noted, by the machine or by the runtime.
   [[nodiscard]] const std::map<std::string_view, uint64_t>& notes() const { return notes_; }
   [[nodiscard]] const Handshakes& handshakes() const { return handshakes_; }
+  /// Whether the last listener that it has dialled and proved accepts just the keys that it has itself.
+  [[nodiscard]] bool has_met_same_keys() const { return has_met_same_keys_; }
   [[nodiscard]] const LocalFault& local_fault() const { return local_fault_; }
   [[nodiscard]] const Loop& loop() const { return loop_; }
   [[nodiscard]] size_t open_links() const { return open_links_; }
@@ -104,6 +106,7 @@ class Endpoint final : public Network {
   size_t ports_ = 1;  ///< As given to listen().
   std::map<std::string_view, uint64_t> notes_;
   Handshakes handshakes_;
+  bool has_met_same_keys_ = false;
   LocalFault local_fault_;
   Taker taker_;
   const Descriptor* lent_ = nullptr;

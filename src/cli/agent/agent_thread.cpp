@@ -16,7 +16,8 @@ ClientProfile profile_of(const Config& config, size_t index, const agent::SavedS
           .name = fmt::format("{}:agent:{}{}", own_hostname(), getpid(), suffix),
           .nonce = saved != nullptr ? saved->nonce : random_value<uint64_t>(),
           .machine = own_machine(),
-          .starts = saved != nullptr ? saved->starts : 0};
+          .starts = saved != nullptr ? saved->starts : 0,
+          .is_agent = true};
 }
 
 }  // namespace

@@ -1,10 +1,9 @@
 // status, locate and hosts, which change nothing.
 #include <fmt/core.h>
 
-#include <thread>
-
 #include "cli/admin_client.h"
 #include "cli/commands.h"
+#include "cli/directory_check.h"
 #include "cli/operator/text.h"
 #include "cli/operator/waiting.h"
 #include "pagepool/pagepool.hpp"
@@ -28,16 +27,32 @@ std::string describe_format(const json& format) {
                      printable(format.at("newest")));
 }
 
-/// Empty from the leader of an earlier release. A check gives a process that is just starting time to answer.
-json survey_directories(AdminClient& admin, bool check) try {
-  const Instant deadline = clock_now() + (check ? AdminClient::kPatience : 0s);
-  for (;; std::this_thread::sleep_for(100ms)) {
-    json survey = admin.call({{"command", "directories"}}, 2 * AdminClient::kPatience);
-    if (!survey.at("directories_at_risk") || clock_now() >= deadline) return survey;
+/// A check trusts only what was found after it began.
+json survey_directories(AdminClient& admin, const Config& config, bool check) {
+  const Instant began = clock_now();
+  std::ignore = admin.call({{"command", "keys"}});  // It finds the leader.
+  const bool is_file_other = probe_directory(config, admin.leader()).has_other_keys;
+  const auto is_well = [](const json& found) { return !found.at("directories_at_risk"); };
+  json survey = check ? fresh_survey(admin, began, is_well)
+                      : admin.call({{"command", "directories"}}, 2 * AdminClient::kPatience);
+  survey["directories_with_old_keys"] = directories_with_other_keys(survey);
+  survey["file_has_other_keys"] = is_file_other;
+  return survey;
+}
+
+/// Empty if all accept the same keys.
+std::string describe_keys(const json& status) {
+  json names = json::array();
+  for (const char* kind : {"servers_with_old_keys", "directories_with_old_keys", "agents_with_old_keys"}) {
+    for (const json& name : status.value(kind, json::array())) names.push_back(name);
   }
-} catch (const Error& error) {
-  if (error.status() != Status::invalid) throw;
-  return json::object();
+  if (status.value("file_has_other_keys", false)) names.push_back("this command's file");
+  if (names.empty()) return {};
+  return fmt::format(
+      "KEYS DIFFER: between the leader, {}, and {}. Copy the current files out, reload the servers, and "
+      "restart "
+      "the directories and agents.\n",
+      printable(status.at("leader")), names_in(names));
 }
 
 std::string describe_directories(const json& status) {
@@ -45,8 +60,9 @@ std::string describe_directories(const json& status) {
   std::vector<TextRow> rows{{"DIRECTORY", "ADDRESS", "STATE", "ETCD MEMBER"}};
   for (const json& directory : status.at("directories")) {
     const char* role = directory.at("name") == status.at("leader") ? "leader" : "standby";
+    const char* absence = directory.at("address").is_null() ? "not in the leader's file" : "down";
     rows.push_back({printable(directory.at("name")), printable(directory.at("address")),
-                    directory.at("runs") ? role : "down",
+                    directory.at("runs") ? role : absence,
                     directory.at("etcd_in_quorum") ? "in quorum" : "down"});
   }
   return "\n\n" + format_table(rows);
@@ -56,19 +72,20 @@ Exit status(const Invocation& call, bool check) {
   const Config config = call.config();
   AdminClient admin(config);
   // A survey waits for machines that are down, which a script that polls should not have to.
-  const json survey = check || !call.json ? survey_directories(admin, check) : json::object();
+  const json survey = check || !call.json ? survey_directories(admin, config, check) : json::object();
   json reply = check ? confirmed_status(admin) : admin.status();
   reply.update(survey);
   const bool at_risk = reply.value("directories_at_risk", false);
-  call.report(reply, fmt::format("{}{}\n{}{}", at_risk ? kNoSpareDirectory : "", describe_status(reply),
-                                 describe_format(reply.at("format")), describe_directories(reply)));
+  const std::string keys = describe_keys(reply);
+  call.report(reply,
+              fmt::format("{}{}{}\n{}{}", at_risk ? kNoSpareDirectory : "", keys, describe_status(reply),
+                          describe_format(reply.at("format")), describe_directories(reply)));
   const bool is_well = !at_risk && reply.at("every_page_has_two_copies") &&
                        reply.value("sick_servers", json()).empty() &&
                        reply.value("missing_servers", json()).empty() &&
                        reply.value("pages_in_one_zone_unasked", uint64_t{0}) == 0 &&
                        reply.value("servers_with_deleted_memory", json()).empty() &&
-                       reply.value("servers_short_of_memory", json()).empty() &&
-                       reply.value("servers_with_old_keys", json()).empty();
+                       reply.value("servers_short_of_memory", json()).empty() && keys.empty();
   return check && !is_well ? Exit::kFailed : Exit::kOk;
 }
 
@@ -132,7 +149,8 @@ void declare_status(const Command& program) {
   program.subcommand("status", "Show whether every page has two copies, the servers, and what is moving")
       .flag("--check", *check,
             "Ask every server afresh, and exit with 1 unless every page has two copies, no server is "
-            "sick, missing, on old keys or without its memory's files, and the directories can bear a loss")
+            "sick, missing or without its memory's files, all have the same keys, and the directories can "
+            "bear a loss")
       .run([check](const Invocation& call) { return status(call, *check); });
 
   auto page = std::make_shared<PageName>();

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "protocol/names.h"
 #include "runtime/units.h"
 
 namespace pagepool {
@@ -76,10 +77,6 @@ TextRow health_lines(const json& status) {
     lines.push_back(
         fmt::format("MISSING: {}. Start each, or run 'pagepool declare-dead' if it is gone for good.",
                     names_in(missing)));
-  }
-  if (const json stale = status.value("servers_with_old_keys", json()); !stale.empty()) {
-    lines.push_back(
-        fmt::format("OLD KEYS: on {}. Give each the current pool.toml, and reload it.", names_in(stale)));
   }
   if (const json bare = status.value("servers_with_deleted_memory", json()); !bare.empty()) {
     lines.push_back(
@@ -204,7 +201,7 @@ std::string format_table(const std::vector<TextRow>& rows) {
 
 std::string printable(const json& value) {
   if (value.is_null()) return "-";
-  const std::string escaped = value.dump();
+  const std::string escaped = escape_c1_controls(value.dump());
   return value.is_string() ? escaped.substr(1, escaped.size() - 2) : escaped;
 }
 

@@ -2,6 +2,7 @@
 
 #include "directory/admin/json.h"
 #include "directory/planner.h"
+#include "directory/serving/agent_keys.h"
 #include "directory/serving/client_service.h"
 #include "directory/serving/corrupt_pages.h"
 #include "directory/serving/pool_settings.h"
@@ -14,13 +15,15 @@ namespace pagepool::directory {
 class Admin {
  public:
   Admin(Term& term, Planner& planner, ClientService& clients, const Traffic& traffic,
-        const CorruptPages& corrupt, PoolSettings& settings, const Survey& survey, std::string leader_name)
+        const CorruptPages& corrupt, PoolSettings& settings, const AgentKeys& agents, const Survey& survey,
+        std::string leader_name)
       : term_(term),
         planner_(planner),
         clients_(clients),
         traffic_(traffic),
         corrupt_(corrupt),
         settings_(settings),
+        agents_(agents),
         survey_(survey),
         leader_name_(std::move(leader_name)) {}
 
@@ -77,8 +80,9 @@ class Admin {
   [[nodiscard]] Json describe_losses(std::span<const ShardEntry* const> doomed, uint64_t roll_call = 0) const;
   [[nodiscard]] Json describe(Range range, const Placement& run) const;
   [[nodiscard]] Json describe_sickness(const ServerEntry& server) const;
-  /// Those that have said which keys they accept, and lack one that this directory uses.
+  /// Those that have said which keys they accept, if they are not just this directory's.
   [[nodiscard]] Json servers_with_old_keys() const;
+  [[nodiscard]] Json agents_with_old_keys() const;
   /// The size of the largest region that could be made now. Null if overcommitted servers lift the limit.
   [[nodiscard]] Json free_bytes() const;
   [[nodiscard]] Json hot_pages() const;
@@ -99,6 +103,7 @@ class Admin {
   const Traffic& traffic_;
   const CorruptPages& corrupt_;
   PoolSettings& settings_;
+  const AgentKeys& agents_;
   const Survey& survey_;
   std::string leader_name_;
   Arrival last_order_;  ///< Of the link that it came by.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kLongestCall = 4096;
 
+bool is_text(const Json& item) { return item.is_string() && !item.get_ref<const std::string&>().empty(); }
+
 Rejection must_be(const char* name, const char* kind) {
   return {"invalid", fmt::format("\"{}\" must be {}", name, kind)};
 }
@@ -35,15 +37,14 @@ void Fields::allow(std::initializer_list<std::string_view> names) const {
 }
 
 std::string Fields::text(const char* name) const {
-  if (!has(name) || !object_[name].is_string()) throw must_be(name, "a string");
+  if (!has(name) || !is_text(object_[name])) throw must_be(name, "a string that is not empty");
   return object_[name];
 }
 
 std::vector<std::string> Fields::texts(const char* name) const {
-  const auto is_text = [](const Json& item) { return item.is_string(); };
   if (!has(name) || !object_[name].is_array() || object_[name].empty() ||
       !std::all_of(object_[name].begin(), object_[name].end(), is_text))
-    throw must_be(name, "a list of strings");
+    throw must_be(name, "a list of strings that are not empty");
   return object_[name];
 }
 

@@ -149,6 +149,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"sick_servers", Json::array()},
               {"missing_servers", Json::array()},
               {"servers_with_old_keys", servers_with_old_keys()},
+              {"agents_with_old_keys", agents_with_old_keys()},
               {"servers_with_deleted_memory", servers_with_deleted_memory(term_)},
               {"servers_short_of_memory", servers_short_of_memory(table)},
               {"bare_metal", term_.settings.bare_metal},

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "directory/log/key_history.h"
 #include "directory/store.h"
 #include "directory/table/changes.h"
 
@@ -33,6 +34,7 @@ struct Head {
   SnapshotName snapshot;
   uint64_t logged_bytes = 0;  ///< Since the snapshot's index.
   uint32_t level = 1;         ///< The pool's format level. Release 0.1.0 recorded none.
+  KeyHistory keys;            ///< Level 7.
 };
 
 /// One commit of the log, or one chunk of a snapshot.

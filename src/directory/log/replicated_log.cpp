@@ -86,6 +86,7 @@ Instant ReplicatedLog::write(Instant now) {
   if (!log.transaction()) {
     const Instant due = commit_begun_ + settings_.takeover / kIdleCommits;
     if (!log.has_work() && now < due) return due;
+    log.note_keys(own_keys_);
     log.begin();
     commit_begun_ = now;
   }
@@ -121,7 +122,7 @@ void ReplicatedLog::consider_takeover(Instant now) {
   Head head = reader_.head();
   const bool vacant =
       !watched_head_ || head.resigned || head.position.term == own_term_ || asked_ >= deadline;
-  const bool willing = ambitious_ && !waits_for_outdated_programs(now);
+  const bool willing = ambitious_ && !has_withdrawn_key() && !waits_for_outdated_programs(now);
   const bool sought = seekers_.need_another_leader(table_.shards().size(), now);
   if (!willing || (!vacant && !sought)) {
     const bool busy = now - changed_at_ < 2 * settings_.takeover;
@@ -139,6 +140,13 @@ void ReplicatedLog::consider_takeover(Instant now) {
                   settings_.snapshot_log_bytes, levels_);
   writer_->record(BeginTerm{{own_term_, table_.position().index}});
   writer_->raise_level(watched_head_ ? levels_.oldest : levels_.newest);
+}
+
+bool ReplicatedLog::has_withdrawn_key() {
+  if (!reader_.head().keys.bars(own_keys_)) return false;
+  if (!std::exchange(told_of_keys_, true))
+    network_.log("not leading with a key that the pool has withdrawn: restart it with the current pool.toml");
+  return true;
 }
 
 // Only the levels that it has say whether a server is left from before the pool was stopped.

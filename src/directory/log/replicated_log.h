@@ -30,6 +30,7 @@ class ReplicatedLog {
   [[nodiscard]] const std::string& leader_name() const { return leader_name_; }
   [[nodiscard]] const DirectoryCounters& counters() const { return counters_; }
 
+  void set_keys(OwnKeys keys) { own_keys_ = std::move(keys); }
   /// From now on it only follows, once any term that it has is over.
   void stand_aside() { ambitious_ = false; }
   /// A server with `levels` has dialled this directory, which does not lead.
@@ -42,6 +43,7 @@ class ReplicatedLog {
   void on_commit(const StoreAnswer& answer, Instant now);
   void consider_takeover(Instant now);
   [[nodiscard]] bool waits_for_outdated_programs(Instant now);
+  [[nodiscard]] bool has_withdrawn_key();
   void step_down(std::string_view reason, Instant now);
   [[nodiscard]] Instant write(Instant now);
   [[nodiscard]] StoreRequestId next_request();
@@ -54,6 +56,7 @@ class ReplicatedLog {
   std::string name_;
   std::mt19937_64 terms_;
   StoreKeys keys_;
+  OwnKeys own_keys_;
   Table table_;
   LogReader reader_;
   Seekers seekers_{settings_};
@@ -77,6 +80,7 @@ class ReplicatedLog {
   Instant outdated_seen_ =
       Instant::min();  ///< The last sign that the pool runs, should its level be too old.
   bool told_of_outdated_ = false;
+  bool told_of_keys_ = false;
   std::optional<std::string> halted_;
   DirectoryCounters counters_;
 };

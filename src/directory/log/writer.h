@@ -30,6 +30,10 @@ class LogWriter {
   /// The pool's format level rises with the commit that completes what has been recorded so far.
   void raise_level(uint32_t level);
   [[nodiscard]] uint32_t level() const { return level_; }
+  /// The next commit says what this leader's keys show, if the pool's level lets it.
+  void note_keys(const OwnKeys& keys) {
+    if (head_.level >= kLevel7) head_.keys.on_leader(keys);
+  }
   /// The levels that this program can write.
   [[nodiscard]] Levels supported() const { return supported_; }
   /// Makes sure that a commit starts after this call, even if nothing changes.

@@ -95,10 +95,13 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
   const auto on_challenge = [&](const Challenge& challenge) {
     listener_nonce_ = challenge.nonce;
     listener_levels_ = challenge.levels;
-    auto key = key_proved_by(challenge.proof, "listener");
-    if (!key) key = key_proved_by(challenge.spare_proof, "listener");
+    const auto first = key_proved_by(challenge.proof, "listener");
+    const auto spare = key_proved_by(challenge.spare_proof, "listener");
+    const auto& key = first ? first : spare;
+    const bool has_spare = std::bit_cast<Key>(challenge.spare_proof) != Key{};
+    const bool has_same_keys = first && (credentials_.spare_key(role_) ? spare.has_value() : !has_spare);
     step = key ? Step{Outcome::kProved, framed(credentials_.pool, Response{proof(*key, "dialler")}),
-                      fingerprint(*key)}
+                      fingerprint(*key), has_same_keys}
                : Step{Outcome::kDenied, denial()};
   };
   const auto on_response = [&](const Response& response) {

@@ -30,6 +30,7 @@ class Handshake {
     Outcome outcome{};
     std::vector<std::byte> reply;  ///< To send, whatever the outcome.
     uint64_t key_print = 0;        ///< Of the key that was proved.
+    bool has_same_keys = false;    ///< For a dialler: the listener accepts just the keys that it has.
   };
 
   /// A dialler names its role. A listener learns the role from the Greeting.

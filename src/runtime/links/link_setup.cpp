@@ -226,6 +226,7 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
       }
       link.role = link.handshake->role();
       link.key_print = step.key_print;
+      if (!link.accepted) link.owner->has_met_same_keys_ = step.has_same_keys;
       return link.local ? share_memory(link) : open(link, now);
     case Handshake::Outcome::kDenied:
       return deny(link, fmt::format("our {} keys differ", name_of(link.handshake->role())));

@@ -201,7 +201,7 @@ async function refreshDirectories() {
     const state = (isUp, text) => element("span", isUp ? "badge up" : "badge down", isUp ? text : "down");
     directoriesAtRisk = survey.directories_at_risk;
     byId("directories").replaceChildren(...survey.directories.map(({ name, address, runs, etcd_in_quorum }) =>
-      row(name, address, state(runs, "up"), state(etcd_in_quorum, "in quorum"))));
+      row(name, address ?? "not in the leader's file", state(runs, "up"), state(etcd_in_quorum, "in quorum"))));
   } catch {
     byId("directories").replaceChildren();
   }
