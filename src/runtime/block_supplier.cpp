@@ -54,7 +54,7 @@ class BlockSupplier::Source final : public BlockSource {
     std::unique_lock lock(supplier_.mutex_);
     ++acquired;
     wanted = std::min(wanted + 1, kMostStock);
-    std::byte* block = stock.empty() ? prepare_block(lock) : pop(stock);
+    std::byte* block = stock.empty() ? prepare_block(lock) : take_stock();
     if (block == nullptr) return nullptr;
     ++held;
     // A thread that is woken for nothing still takes some shard's core, and then this lock.
@@ -68,6 +68,7 @@ class BlockSupplier::Source final : public BlockSource {
     {
       const std::lock_guard lock(supplier_.mutex_);
       --held;
+      last_release = clock_now();
       if (holed_.erase(block) == 0 && held + stock.size() < floor()) return stock.push_back(block);
       (awaits_expectation_ ? leftovers_ : released).push_back(block);
     }
@@ -75,9 +76,13 @@ class BlockSupplier::Source final : public BlockSource {
   }
 
   void discard(MutableBytes pages) override {
-    if (held <= supplier_.resident_blocks_) return;
-    holed_.insert(pages.data() - reinterpret_cast<uintptr_t>(pages.data()) % kBlockSize);
-    file.empty(locate(pages));
+    std::byte* block = pages.data() - reinterpret_cast<uintptr_t>(pages.data()) % kBlockSize;
+    if (held <= supplier_.resident_blocks_ && (!holed_.contains(block) || refill(pages))) {
+      std::ranges::fill(pages, std::byte{});
+    } else {
+      holed_.insert(block);
+      file.empty(locate(pages));
+    }
   }
 
   bool refill(MutableBytes pages) override { return file.fill(locate(pages)); }
@@ -100,6 +105,26 @@ class BlockSupplier::Source final : public BlockSource {
   }
 
   [[nodiscard]] MemoryFile::Part part_of(std::byte* block) const { return file.part_at({block, kBlockSize}); }
+
+  [[nodiscard]] std::byte* take_stock() {
+    std::byte* block = pop(stock);
+    clear_stock = std::min(clear_stock, stock.size());
+    return block;
+  }
+
+  void add_stock(std::byte* block, bool is_clear) {
+    stock.push_back(block);
+    if (is_clear) std::swap(stock[clear_stock++], stock.back());
+  }
+
+  /// Whether prepare_block() would give one that has never held a page, or has been emptied since.
+  [[nodiscard]] bool is_next_clear() const {
+    return leftovers_.empty() && (!vacant.empty() || released.empty());
+  }
+  /// It waits while blocks are being released, so as to take nothing from a drain.
+  [[nodiscard]] bool has_stock_to_wipe() const {
+    return clear_stock < stock.size() && clock_now() - last_release >= supplier_.quiet_before_wiping_;
+  }
 
   /// Null if the system has no memory. It gives up the lock meanwhile.
   [[nodiscard]] std::byte* prepare_block(std::unique_lock<std::mutex>& lock) {
@@ -124,7 +149,7 @@ class BlockSupplier::Source final : public BlockSource {
     if (reviews_since_expected > kReviewsBeforeShrinking) expected = announced;
     urgent = std::min(urgent, expected);
     wanted = std::min(kIdleStock + std::exchange(acquired, 0) / 4, kMostStock);
-    while (stock.size() > goal()) released.push_back(pop(stock));
+    while (stock.size() > goal()) released.push_back(take_stock());
     while (!awaits_expectation_ && leftovers_.size() > shortfall()) released.push_back(pop(leftovers_));
   }
 
@@ -139,6 +164,8 @@ class BlockSupplier::Source final : public BlockSource {
 
   MemoryFile file;
   std::vector<std::byte*> stock;
+  size_t clear_stock = 0;  ///< So many of the first of those have no page's bytes in them.
+  Instant last_release{};
   std::vector<std::byte*> released;
   std::vector<std::byte*> vacant;  ///< Addresses with no memory behind them.
   size_t wanted = kIdleStock;
@@ -160,14 +187,15 @@ class BlockSupplier::Source final : public BlockSource {
   BlockSupplier& supplier_;
   MutableBytes root_;
   std::vector<std::byte*> inherited_;
-  /// Inherited blocks that hold nothing. They were the last process's reserve, and need no clearing.
+  /// Inherited blocks that hold nothing. They were the last process's reserve, and need no new memory.
   std::vector<std::byte*> leftovers_;
   bool awaits_expectation_ = false;    ///< It has yet to hear how many of those it needs.
   absl::btree_set<std::byte*> holed_;  ///< Those held of which some pages may have been discarded.
 };
 
-BlockSupplier::BlockSupplier(std::vector<Descriptor> files, size_t resident_blocks, size_t promised_blocks)
-    : resident_blocks_(resident_blocks) {
+BlockSupplier::BlockSupplier(std::vector<Descriptor> files, size_t resident_blocks, size_t promised_blocks,
+                             Duration quiet_before_wiping)
+    : resident_blocks_(resident_blocks), quiet_before_wiping_(quiet_before_wiping) {
   for (Descriptor& file : files)
     sources_.push_back(std::make_unique<Source>(*this, std::move(file), promised_blocks));
   while (threads_.size() < sources_.size()) threads_.emplace_back([this] { run(); });
@@ -186,10 +214,25 @@ BlockSource& BlockSupplier::source(size_t shard) const { return *sources_.at(sha
 
 bool BlockSupplier::restock(Source& source, std::unique_lock<std::mutex>& lock) {
   ++source.coming;
+  const bool is_clear = source.is_next_clear();
   std::byte* block = source.prepare_block(lock);
   --source.coming;
-  if (block != nullptr) source.stock.push_back(block);
+  if (block != nullptr) source.add_stock(block, is_clear);
   return block != nullptr;
+}
+
+bool BlockSupplier::wipe_a_block(std::unique_lock<std::mutex>& lock) {
+  const auto found = std::ranges::find_if(sources_, &Source::has_stock_to_wipe);
+  if (found == sources_.end()) return false;
+  Source& source = **found;
+  std::byte* block = source.take_stock();
+  ++source.coming;
+  lock.unlock();
+  std::fill_n(block, kBlockSize, std::byte{});
+  lock.lock();
+  --source.coming;
+  source.add_stock(block, true);
+  return true;
 }
 
 bool BlockSupplier::do_one_job(std::unique_lock<std::mutex>& lock, Instant& rests_until) {
@@ -208,7 +251,8 @@ bool BlockSupplier::do_one_job(std::unique_lock<std::mutex>& lock, Instant& rest
   });
   if (neediest.urgent_shortfall() > 0) return restock(neediest, lock) || frees;
   const Instant began = clock_now();
-  if (neediest.shortfall() == 0 || began < rests_until || !restock(neediest, lock)) return frees;
+  if (began < rests_until) return frees;
+  if (!(neediest.shortfall() > 0 && restock(neediest, lock)) && !wipe_a_block(lock)) return frees;
   rests_until = began + std::min((clock_now() - began) * (1 + kRestForWork), kReviewInterval);
   return true;
 }

@@ -30,9 +30,9 @@ class BlockSource {
   [[nodiscard]] virtual std::vector<std::byte*> inherit() = 0;
   /// kBlockSize bytes with any contents, or null if the system has none.
   [[nodiscard]] virtual std::byte* acquire() = 0;
-  /// Gives a block back to the system.
+  /// Gives a block back to the system. Its bytes go soon, even if its memory is kept.
   virtual void release(std::byte* block) = 0;
-  /// Gives back the memory behind whole pages of a block that stays in use.
+  /// Gives back the memory behind whole pages of a block that stays in use, or else clears them.
   virtual void discard(MutableBytes pages) = 0;
   /// Pages that may have been discarded need this before they are touched. False if the system has no memory.
   [[nodiscard]] virtual bool refill(MutableBytes /*pages*/) { return true; }

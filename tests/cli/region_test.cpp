@@ -37,6 +37,17 @@ TEST_F(Regions, AFileComesBackAfterItsServerIsDrainedAndKilled) {
   EXPECT_TRUE(pool.run({"get", "data", "-", "--size", std::to_string(contents.size())}).out == contents);
 }
 
+TEST_F(Regions, ANameDoesNotActOnTheTerminal) {
+  const std::string name = "r\u009b2J";
+  const std::string shown = "r\\u009b2J";
+  EXPECT_THAT(pool.run({"region", "create", name, "--size", "4KiB"}).out, testing::HasSubstr(shown));
+  EXPECT_THAT(pool.run({"region", "create", name, "--size", "8KiB"}).err, testing::HasSubstr(shown));
+  for (const Words& words : {Words{"region", "list"}, Words{"region", "list", "--json"}, Words{"events"}})
+    EXPECT_THAT(pool.run(words).out, testing::HasSubstr(shown));
+  EXPECT_TRUE(eventually([&] { return pool.log("d0").find(shown) != std::string::npos; }));
+  EXPECT_THAT(pool.log("d0"), testing::Not(testing::HasSubstr(name)));
+}
+
 TEST_F(Regions, ANewRegionShowsNothingOfADroppedOne) {
   pool.json({"region", "drop", "data"});
   EXPECT_TRUE(pool.json({"region", "list"}).at("regions").empty());

@@ -30,6 +30,13 @@ TEST(Usage, ABadCommandLineIsNamed) {
                          Exit::kUsage, "PAGEPOOL_CONFIG"));
 }
 
+TEST(Usage, AnEmptyValueIsNoOptionLeftOut) {
+  for (const Words& words :
+       {Words{"fence", "--job", ""}, Words{"fence", "task-0", "--job", ""}, Words{"top", "--job", ""},
+        Words{"drain", "s0", ""}, Words{"status", "--config", ""}})
+    EXPECT_TRUE(fails_with(run_pagepool(words), Exit::kUsage, "must not be empty"));
+}
+
 TEST(Usage, AnErrorIsJsonTooWhateverItsBytes) {
   const Finished result = run_pagepool({"region", "create", "a", "--size", "\"\xff", "--json"});
   EXPECT_EQ(nlohmann::json::parse(result.out).at("status"), "invalid");

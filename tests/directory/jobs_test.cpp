@@ -64,6 +64,16 @@ TEST_F(Jobs, AFenceGoesByTheJobAndByTheNameOnlyForAClientWithNone) {
   for (const Task& task : others) EXPECT_FALSE(is_fenced(task)) << task.enrol.job;
 }
 
+TEST_F(Jobs, AnEmptyNameIsRefusedInEveryCall) {
+  const Enrol task{.name = "task-0", .nonce = 4711, .job = "/scratch/run"};
+  const ClientId client = ask<Enrolled>(leader().connect(Role::kClient, now), task).client;
+  for (const Json& call :
+       {Json{{"command", "fence"}, {"job", ""}}, Json{{"command", "fence"}, {"name", "task-0"}, {"job", ""}},
+        Json{{"command", "top"}, {"job", ""}}, Json{{"command", "drain"}, {"zone", ""}}})
+    EXPECT_EQ(admin(call)["code"], "invalid") << call;
+  EXPECT_TRUE(table().clients().contains(client));
+}
+
 TEST_F(Jobs, ANameForAllJobsIsTakenOverInEach) {
   const Task earlier = join("17", "*/task");
   const Task neighbour = join("17", "*/other");

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "tests/directory/every_change.h"
+#include "tests/directory/listed_clients.h"
 #include "tests/directory/mixed_stage.h"
 
 namespace pagepool {
@@ -71,7 +72,7 @@ TEST_F(StoreOfFirstRelease, IsLeftAloneWhileItsProgramsStillDial) {
 }
 
 constexpr const char* kAdviceAtLevelTwo =
-    "'pagepool upgrade' with release 0.3.0 and then with release 0.5.0 first";
+    "'pagepool upgrade' with release 0.3.0 and then with release 0.5.0 and then with release 0.6.0 first";
 
 /// Store version 2 was written at level 2.
 class StoreAtLevelTwo : public MixedStage {
@@ -144,11 +145,28 @@ TEST_F(OpenedAtLevelTwo, AClientMayBeInAnyJobUntilItTellsItsOwn) {
   EXPECT_EQ(members_of("18"), 1);
 }
 
+TEST_F(OpenedAtLevelTwo, AClientFromBeforeTicketsKeepsItsNonce) {
+  const ClientRecord early = table().clients().begin()->second;
+  const auto enrol = [&](const Enrol& message) {
+    return ask<Enrolled>(leader().connect(Role::kClient, now), message);
+  };
+  EXPECT_EQ(enrol({.name = early.name, .nonce = early.nonce, .client = early.id}).ticket, 0);
+  const Enrolled late = enrol({.name = "late", .nonce = early.nonce + 1});
+  EXPECT_NE(late.ticket, 0);
+  add_server("new");
+  run_for(1s);
+  const View view = ask<View>(leader().connect(Role::kServer, now), shard("new").join);
+  EXPECT_THAT(view.enrolled, testing::ElementsAre(testing::FieldsAre(early.id, early.nonce)));
+  EXPECT_THAT(enrolled_by(view), testing::ElementsAre(early.id, late.client));
+}
+
 TEST(AdviceToAnOldPool, NamesEachReleaseThatItMustPassThrough) {
   EXPECT_THAT(why_not_at(1, kLevels), testing::EndsWith("or stop it all"));
   EXPECT_THAT(why_not_at(2, kLevels), testing::EndsWith(kAdviceAtLevelTwo));
   for (const uint32_t level : {3U, 4U})
-    EXPECT_THAT(why_not_at(level, kLevels), testing::EndsWith("'pagepool upgrade' with release 0.5.0 first"));
+    EXPECT_THAT(why_not_at(level, kLevels),
+                testing::EndsWith("'pagepool upgrade' with release 0.5.0 and then with release 0.6.0 first"));
+  EXPECT_THAT(why_not_at(5, kLevels), testing::EndsWith("'pagepool upgrade' with release 0.6.0 first"));
 }
 
 TEST(StoredValues, AreStillWrittenAsTheProgramOfThisVersionReadsThem) {

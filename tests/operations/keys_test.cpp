@@ -57,6 +57,68 @@ TEST(Keys, ServersThatMissARotationHoldUpItsEndAndCanStillFollowIt) {
   EXPECT_EQ(pool.run({"get", "data", pool.dir() / "data"}).code, 0);
 }
 
+void restart_directory(const LocalPool& pool, const std::string& name) {
+  pool.signal(name, SIGTERM);
+  ASSERT_TRUE(exits(pool, name));
+  pool.restart(name);
+}
+
+/// Waits until a check names just these beside the leader.
+bool check_comes_to_name(const LocalPool& pool, const Words& names) {
+  return eventually([&] {
+    const Finished check = pool.run({"status", "--check", "--json"});
+    const auto status = nlohmann::json::parse(check.out);
+    Words named;
+    for (const char* kind : {"servers_with_old_keys", "directories_with_old_keys"})
+      std::ranges::copy(status.value(kind, Words{}), std::back_inserter(named));
+    if (!status.value("agents_with_old_keys", Words{}).empty()) named.emplace_back("agent");
+    if (status.value("file_has_other_keys", false)) named.emplace_back("file");
+    return named == names && check.code == (names.empty() ? 0 : 1);
+  });
+}
+
+TEST(Keys, WhoeverStillAcceptsAWithdrawnOneIsNamedAndDoesNotLead) {
+  const LocalPool pool({"--servers", "2", "--memory", "64MiB"});
+  const auto keys = [&](Words words) {
+    words.insert(words.begin(), "keys");
+    words.insert(words.end(), {"--dir", pool.dir()});
+    return pool.run(words);
+  };
+  std::optional<Child> agent;
+  const auto start_agent = [&] {
+    agent.emplace(pool.command({"agent", "--state-dir", pool.dir()}));
+    ASSERT_TRUE(eventually([&] { return agent->err().find("joined the pool") != std::string::npos; }));
+  };
+  start_agent();
+  ASSERT_EQ(keys({"add", "--key", "host"}).code, 0);
+  EXPECT_TRUE(check_comes_to_name(pool, {"file"}));
+  ASSERT_EQ(keys({"switch"}).code, 0);
+  reload(pool, {"s0", "s1"});
+  for (const char* name : {"d0", "d1", "d2"}) restart_directory(pool, name);
+  ASSERT_TRUE(check_comes_to_name(pool, {"agent"}));
+  EXPECT_THAT(keys({"finish"}), FailsWith(1, ":agent:"));
+  start_agent();
+  pool.signal("d2", SIGTERM);
+  ASSERT_TRUE(exits(pool, "d2"));
+  EXPECT_THAT(keys({"finish"}), FailsWith(1, "no word from d2"));
+  pool.restart("d2");
+  ASSERT_EQ(keys({"finish"}).code, 0);
+
+  // With d2 held still, one of the others leads without the old key.
+  pool.signal("d2", SIGSTOP);
+  reload(pool, {"s1"});
+  for (const char* name : {"d0", "d1"}) restart_directory(pool, name);
+  ASSERT_TRUE(eventually([&] { return pool.run({"status", "--json"}).code == 0; }));
+  pool.signal("d2", SIGCONT);
+  EXPECT_TRUE(check_comes_to_name(pool, {"s0", "d2", "agent"}));
+  EXPECT_TRUE(logs(pool, "d2", "not leading with a key that the pool has withdrawn"));
+
+  reload(pool, {"s0"});
+  restart_directory(pool, "d2");
+  start_agent();
+  EXPECT_TRUE(check_comes_to_name(pool, {}));
+}
+
 TEST(Keys, AreAllReplacedWithNoFailedAccess) {
   BusyPool pool(3);
   const std::string old_file = pool.dir() / "old.toml";

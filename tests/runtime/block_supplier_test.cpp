@@ -69,6 +69,7 @@ TEST(BlockSupplier, ResidentBlocksStayWhenReleased) {
   std::memset(block, 1, kBlockSize);
   supplier.source(0).discard({block, kBlockSize});
   EXPECT_EQ(resident_pages(block), kBlockPages);
+  EXPECT_EQ(std::count(block, block + kBlockSize, std::byte{1}), 0);
 }
 
 TEST(BlockSupplier, ReleasedBlocksGoBackToTheSystem) {
@@ -115,7 +116,7 @@ TEST(BlockSupplier, TheNextOneKeepsTheEmptyBlocksThatItExpectsToNeedAndClearsNon
     const BlockSupplier first(std::move(files), 0, 512);
     for (int block = 0; block < 40; ++block) std::ignore = first.source(0).acquire();
   }
-  const BlockSupplier second(std::move(again), 0, 512);
+  const BlockSupplier second(std::move(again), 0, 512, 1h);
   const std::vector<std::byte*> blocks = second.source(0).inherit();
   for (std::byte* block : blocks) {
     block[1] = std::byte{7};

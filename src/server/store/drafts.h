@@ -41,6 +41,8 @@ class Drafts {
   void erase(UnfinishedWrite& write);
   /// Gives a frame back if none has been needed lately. False if there is none to give.
   [[nodiscard]] bool shrink(Instant now);
+  /// Clears a few of the root's spare sheets. False once all are clear.
+  [[nodiscard]] bool wipe_some();
 
   /// Takes up a frame that an earlier process used as a sheet. They must come in order, before any note.
   void inherit(FrameId frame) { spare_frames_.push_back(frame); }
@@ -55,6 +57,7 @@ class Drafts {
   FramePool& frames_;
   const MemoryMap& map_;
   std::vector<SheetId> spare_in_root_;
+  size_t wiped_in_root_ = 0;  ///< So many of the first of those are clear.
   std::vector<SheetId> spare_frames_;
   bool has_needed_frame_ = false;  ///< Since the last shrink().
   Instant shrink_at_{};

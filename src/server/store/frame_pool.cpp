@@ -11,6 +11,7 @@ namespace {
 // So holes wait until freeing has stopped, and then go back gently.
 constexpr Duration kQuietBeforeDiscard = 1s;
 constexpr Duration kBetweenDiscards = 20us;
+constexpr Duration kRestForEachPage = 2us;
 
 }  // namespace
 
@@ -100,6 +101,7 @@ void FramePool::release_block(uint32_t index) {
 
 void FramePool::give_back(std::vector<FramedPage> pages, ShardId owner, Range keys) {
   if (pages.empty()) return;
+  begin_wipe();
   used_ -= pages.size();
   spare_ += pages.size();
   returned_.emplace(std::pair(owner, keys.first), Batch{std::move(pages), keys});
@@ -119,8 +121,8 @@ Instant FramePool::tidy(Instant now) {
   }
   if (holed_.empty()) return kNever;
   if (now >= discard_at_) {
-    discard_one_stretch();
-    discard_at_ = now + kBetweenDiscards;
+    const auto pages = static_cast<int64_t>(discard_one_stretch());
+    discard_at_ = now + std::max(kBetweenDiscards, pages * kRestForEachPage);
   }
   return discard_at_;
 }
@@ -165,7 +167,7 @@ void FramePool::clear_stamp(FrameId frame) {
   redo_.commit();
 }
 
-void FramePool::discard_one_stretch() {
+size_t FramePool::discard_one_stretch() {
   const uint32_t index = *holed_.rbegin();
   Block& block = blocks_[index];
   size_t first = 0;
@@ -177,9 +179,20 @@ void FramePool::discard_one_stretch() {
   }
   if (first < end) source_.discard({map_.blocks[index] + first * kPageSize, (end - first) * kPageSize});
   if (block.idle.none()) holed_.erase(index);
+  return end - first;
+}
+
+void FramePool::begin_wipe() {
+  is_wiping_ = true;
+  ledger_.begin_wipe();
 }
 
 void FramePool::patrol() {
+  if (is_wiping_) {
+    redo_.wipe();
+    const bool has_more_sheets = drafts_.wipe_some();
+    is_wiping_ = ledger_.wipe_some() || has_more_sheets;
+  }
   ledger_.patrol();
   if (patrolled_ / kBlockPages >= map_.blocks.size()) patrolled_ = 0;
   if (const uint32_t number = patrolled_ / kBlockPages; !is_vacant(number))
@@ -253,11 +266,16 @@ void FramePool::count_frames(std::span<const ShardId> owners) {
       clear_stamp(frame);
       blocks_[frame / kBlockPages].free.push_back(frame % kBlockPages);
       blocks_[frame / kBlockPages].bare.set(frame % kBlockPages);
+      // The last process may have been killed before it had discarded the frame.
+      blocks_[frame / kBlockPages].idle.set(frame % kBlockPages);
       ++spare_;
     }
   });
+  begin_wipe();
   for (uint32_t index = 0; index < blocks_.size(); ++index) {
-    if (!blocks_[index].free.empty()) open_.insert(index);
+    if (blocks_[index].free.empty()) continue;
+    open_.insert(index);
+    holed_.insert(index);
     if (blocks_[index].free.size() == kBlockFrames) release_block(index);
   }
 }

@@ -56,7 +56,7 @@ class FramePool {
   /// Returns a little freed memory to the system, and says when there is more to do.
   [[nodiscard]] Instant tidy(Instant now);
   /// Undoes flipped bits in the next few labels, stamps and cells, used or not, so that they do not add up to
-  /// more than a new process can undo.
+  /// more than a new process can undo. Also clears some of what freed pages have left outside their frames.
   void patrol();
 
   [[nodiscard]] std::byte* data(FrameId frame) const { return map_.data(frame); }
@@ -109,7 +109,9 @@ class FramePool {
   Returned::iterator free_some(Returned::iterator batch, size_t most = SIZE_MAX);
   void free_frame(FrameId frame);
   void clear_stamp(FrameId frame);
-  void discard_one_stretch();
+  /// Returns how many pages it had.
+  size_t discard_one_stretch();
+  void begin_wipe();
 
   BlockSource& source_;
   MemoryMap map_{source_.root()};
@@ -127,6 +129,7 @@ class FramePool {
   Returned returned_;
   Instant discard_at_{};
   FrameId patrolled_ = 0;
+  bool is_wiping_ = false;
 };
 
 }  // namespace pagepool

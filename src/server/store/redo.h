@@ -48,6 +48,8 @@ class Redo {
   void set_passed(bool have_passed) { have_passed_ = have_passed ? MemoryTotals::kPassed : 0; }
   [[nodiscard]] bool have_passed() const { return have_passed_ != 0; }
   void commit();
+  /// Clears the bytes that earlier changes have left in the slot. No change may be under way.
+  void wipe() { slot_.bytes.fill({}); }
 
   /// Finishes the change in which an earlier process was killed, if it counts. False if the slot is damaged.
   [[nodiscard]] bool recover();
