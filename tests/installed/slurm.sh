@@ -50,8 +50,9 @@ is_in_state() { [[ $(squeue --noheader --states=all --jobs="$job" --format=%T) =
 has_region() { pagepool region list | grep "^kmers-$job " >/dev/null; }
 has_no_region() { [[ -z $(squeue --noheader) ]] && ! has_region; }
 
+# submit [OPTION...]
 submit() {
-  job=$(sbatch --parsable /tmp/guide.sh)
+  job=$(sbatch --parsable "$@" /tmp/guide.sh)
   await has_begun 0
 }
 
@@ -102,7 +103,7 @@ run_guides_script() {
   end_run 0 0
   expect_end COMPLETED 0
 
-  submit
+  submit --export=SAMPLE=x
   requeue 1
   end_run 1 0
   expect_end COMPLETED 0

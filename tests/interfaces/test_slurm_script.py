@@ -15,7 +15,7 @@ Job = Callable[..., list[str]]
 @pytest.fixture
 def job(tmp_path: Path) -> Job:
     """Runs the script and the job that it submits, and gives what was done with the region."""
-    def run(clean_ups: int = 1, **stand_ins: str) -> list[str]:
+    def run(clean_ups: int = 1, restarts: int = 0, **stand_ins: str) -> list[str]:
         usual = {"pagepool": "", "sbatch": "cat >submitted; chmod +x submitted", "squeue": "", "sleep": "",
                  "srun": "echo use >>steps"}
         for name, text in (usual | stand_ins).items():
@@ -24,6 +24,7 @@ def job(tmp_path: Path) -> Job:
             (tmp_path / name).chmod(0o700)
         script = re.findall(r"(?ms)^#!/bin/sh$.*?^exec srun.*?$", GUIDE.read_text())[0]
         variables = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURM_JOB_ID": "7", "SQUEUE_STATES": "R"}
+        variables |= {"SLURM_RESTART_COUNT": str(restarts)} if restarts else {}
         subprocess.run(["sh", "-c", script], cwd=tmp_path, env=variables)
         for _ in range(clean_ups):
             if not (tmp_path / "submitted").exists():
@@ -53,3 +54,15 @@ def test_a_region_that_was_there_before_is_left_alone(job: Job) -> None:
 def test_the_drop_outlasts_an_outage_of_slurm_and_of_the_pool(job: Job) -> None:
     steps = job(squeue="! mkdir asked", pagepool="[ $2 = create ] || ! mkdir tried || exit 3")
     assert steps == ["create", "use", "drop", "drop"]
+
+
+def test_a_requeued_task_of_an_array_is_not_folded_into_the_others(job: Job) -> None:
+    assert job(squeue='case " $* " in *" --array "*) echo 7;; esac') == ["create", "use"]
+
+
+def test_a_requeued_run_never_makes_the_region_and_counts_its_attempt(job: Job) -> None:
+    assert job(restarts=2, srun='echo "attempt-$PAGEPOOL_ATTEMPT" >>steps') == ["attempt-3", "drop"]
+
+
+def test_tasks_get_the_variables_whatever_sbatch_was_told_to_export(job: Job) -> None:
+    assert "--export=ALL" in job(srun='echo " $*" >>steps')
