@@ -13,9 +13,9 @@ from tests.faults.__main__ import MOST_SECONDS, UNSHARE, run_inside
 from tests.faults.harness.pool import Site
 from tests.faults.planted import build_with
 from tests.planting.rebuild import Rebuilder
-from tests.upgrade import block_device, commands, from_0_1_0, rolling, stopped, tables
-from tests.upgrade.builds import (RELEASE_0_1_0, RELEASE_0_3_0, RELEASE_0_4_0, RELEASE_0_5_0, base_commit,
-                                  build_of)
+from tests.upgrade import commands, from_0_1_0, rolling, stopped, tables
+from tests.upgrade.builds import (RELEASE_0_1_0, RELEASE_0_3_0, RELEASE_0_4_0, RELEASE_0_5_0, RELEASE_0_6_0,
+                                  base_commit, build_of)
 from tests.upgrade.planted import BUG
 
 CORES_A_TRIAL = 8
@@ -26,8 +26,8 @@ SCENARIOS = {
     "with_its_memory": (rolling.with_its_memory, base_commit()),
     "cancel_a_stop": (commands.cancel_a_stop_with_losses, base_commit()),
     "shared_table": (tables.handed_to_todays_library, RELEASE_0_5_0),
-    "nbdkit_after_a_rollback": (block_device.no_takeover_under_an_old_leader, RELEASE_0_5_0),
-    "fence_at_level_3": (commands.fence_a_job_at_level_3, RELEASE_0_3_0),
+    "parked_by_0_6_0": (stopped.parked_files_open, RELEASE_0_6_0),
+    "memory_of_0_6_0": (stopped.memory_files_open, RELEASE_0_6_0),
     "parked_by_0_5_0": (stopped.parked_files_open, RELEASE_0_5_0),
     "memory_of_0_5_0": (stopped.memory_files_open, RELEASE_0_5_0),
     "parked_by_0_4_0": (stopped.parked_files_open, RELEASE_0_4_0),

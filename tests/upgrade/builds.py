@@ -15,6 +15,7 @@ RELEASE_0_1_0 = "d966c0d"
 RELEASE_0_3_0 = "0891cfe"
 RELEASE_0_4_0 = "ad3050a2"
 RELEASE_0_5_0 = "be8eeec"
+RELEASE_0_6_0 = "a71883be"
 LIBRARY = "libpagepool.so"
 PROGRAMS = ["pagepool", "record-history", LIBRARY]
 JOIN = Path(__file__).with_name("join.cmake")
@@ -58,5 +59,5 @@ def build_of(commit: str, build: Path, jobs: int = 1) -> Path:
 
 
 if __name__ == "__main__":
-    for earlier in (base_commit(), RELEASE_0_5_0, RELEASE_0_4_0, RELEASE_0_3_0, RELEASE_0_1_0):
+    for earlier in (base_commit(), RELEASE_0_6_0, RELEASE_0_5_0, RELEASE_0_4_0, RELEASE_0_3_0, RELEASE_0_1_0):
         build_of(earlier, Path(sys.argv[1]).resolve(), jobs=int(sys.argv[2]))

@@ -25,9 +25,11 @@ def main(library: ctypes.CDLL, writers: int) -> None:
 
     table, writer, position = c_void_p(), c_void_p(), c_uint64()
     keys, counts = (c_uint64 * KEYS)(*range(KEYS)), (c_uint64 * KEYS)()
-    is_earlier = writers == 1
+    is_earlier = not hasattr(library, "pagepool_table_create_for")  # Before 0.6.0 a table named no input.
     if is_earlier:
         call("table_create", b"counts", byref(Shape(8, 8, True, 8)), None, byref(table))
+    elif writers == 1:
+        call("table_create_for", b"counts", b"numbers", byref(Shape(8, 8, True, SHARES)), None, byref(table))
     else:
         call("table_open_any", b"counts", None, byref(table))
         call("table_adopt", table, b"numbers", SHARES)

@@ -46,13 +46,22 @@ def fill(trial: Trial) -> bytes:
     return save(trial.pool)
 
 
-def require_whole(trial: Trial, new: Path, saved: bytes) -> None:
-    """Starts every daemon from `new`. The table takes a new writer before the level is raised, and after."""
-    pool = trial.pool
+def kill_all_processes(pool: Pool) -> None:
+    for name in [*DIRECTORIES, *ETCD, *pool.servers]:
+        pool[name].kill_process()
+
+
+def start_all_from(trial: Trial, new: Path) -> None:
     use(trial, new)
-    for name in [*ETCD, *DIRECTORIES, *pool.servers]:
-        start_from(pool[name], new)
-    pool.await_health()
+    for name in [*ETCD, *DIRECTORIES, *trial.pool.servers]:
+        start_from(trial.pool[name], new)
+    trial.pool.await_health()
+
+
+def require_whole(trial: Trial, new: Path, saved: bytes) -> None:
+    """The table takes a new writer before the level is raised, and after."""
+    pool = trial.pool
+    start_all_from(trial, new)
     require(bytes_of(pool, REGION) == saved, "the region's bytes differ")
     require_restored(pool, saved)
     count(trial, 2)
@@ -76,8 +85,7 @@ def parked_files_open(trial: Trial, new: Path) -> None:
 def memory_files_open(trial: Trial, new: Path) -> None:
     """After every process was killed, and the machines stayed on."""
     saved = fill(trial)
-    for name in [*DIRECTORIES, *ETCD, *trial.pool.servers]:
-        trial.pool[name].kill_process()
+    kill_all_processes(trial.pool)
     require_whole(trial, new, saved)
 
 

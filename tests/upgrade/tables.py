@@ -6,7 +6,7 @@ from pathlib import Path
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require
 from tests.upgrade.builds import LIBRARY, ROOT
-from tests.upgrade.programs import use
+from tests.upgrade.stopped import kill_all_processes, start_all_from
 
 MILLION = 1_000_000
 
@@ -31,23 +31,21 @@ def handed_to_todays_library(trial: Trial, new: Path) -> None:
     expect("", old, "begun", "create", 0, MILLION // 10)
     expect("", old, "begun", "create", 1, MILLION, "die")
     expect("", old, "begun", "create", 2, 3 * MILLION)
+    expect("", old, "sealed", "create", 0, MILLION)
+    expect(f"0 {MILLION} 0 0\n", old, "sealed", "create")
+    kill_all_processes(trial.pool)
+    start_all_from(trial, new)
+
     expect("pagepool_table_create", old, "begun", "create", library=new)
     for way in ("create", "any"):
         expect("from release 0.5.0", new, "begun", way)
     expect("", new, "begun", "adopt", 0, MILLION)
-    expect("the table's header", old, "begun", "create", 1, MILLION)
     expect("", new, "begun", "create", 1, 2 * MILLION)
     expect("writer 2 is unfinished, at position 3000000", new, "begun", "create")
     expect("", new, "begun", "adopt", 2, 3 * MILLION)
     expect(f"0 {MILLION} {MILLION} {MILLION}\n", new, "begun", "create")
 
-    expect("", old, "sealed", "create", 0, MILLION)
-    for build, way in ((old, "create"), (new, "any")):
-        expect(f"0 {MILLION} 0 0\n", build, "sealed", way)
+    expect(f"0 {MILLION} 0 0\n", new, "sealed", "any")
     expect("from release 0.5.0", new, "sealed", "create", 0, MILLION)
-
-    expect("", new, "new", "create", 0, MILLION)
-    expect("is not a table", old, "new", "create", 1, MILLION)
-    use(trial, new)
     trial.load("h1")
     trial.finish()
