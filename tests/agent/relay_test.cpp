@@ -273,8 +273,7 @@ TEST_F(Relaying, PresencesAreAnsweredAtOnceAndGoToTheDirectoryTogether) {
   EXPECT_TRUE(network.take<Carried>(directory()).empty());
 }
 
-TEST_F(Relaying, AtLevel6ALapsedGuestIsInTheListToo) {
-  tell(directory(), Members{.format_level = kLevels.newest});
+TEST_F(Relaying, ALapsedGuestIsInTheListToo) {
   const LinkId guest = accept();
   tell(guest, Enrol{"guest", raw(guest)});
   tell(directory(), network.take_one<Carried>(directory()), framed(network.pool(), Enrolled{ClientId{7}}));

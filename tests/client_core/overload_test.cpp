@@ -91,7 +91,7 @@ TEST_F(Overload, ACallThatHasLongBeenRefusedTriesSeldom) {
     }
     pass(1ms);
   }
-  EXPECT_NEAR(in_second_second, 20, 1);
+  EXPECT_NEAR(in_second_second, 5, 1);
 }
 
 TEST_F(Overload, AWriteInDoubtWaitsForAPlaceUntilItsDeadline) {
@@ -140,11 +140,6 @@ TEST_F(Overload, TimeoutsAloneHoldNothingBack) {
 /// A program that makes its call again as soon as it has run out of time.
 class Repeats : public Overload {
  protected:
-  void SetUp() override {
-    Overload::SetUp();
-    tell(directory(), Members{.format_level = kLevels.newest});
-  }
-
   /// Returns how many attempts that makes. Each gets `refusal`.
   int repeat_for(Duration span, Answer refusal) {
     int tries = 0;

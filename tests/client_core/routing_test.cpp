@@ -49,7 +49,7 @@ TEST_F(Routing, ARedirectIsFollowedAtOnce) {
 
 TEST_F(Routing, ABusyShardIsAskedAgainAfterGrowingPauses) {
   submit(read);
-  for (const Duration pause : {1ms, 2ms, 4ms, 5ms, 5ms}) {
+  for (const Duration pause : {1ms, 2ms, 4ms, 5ms, 6ms}) {
     answer(kA, access_at(kA), Verdict::kBusy);
     pass(pause - 300us);
     EXPECT_TRUE(quiet(kA));
@@ -59,8 +59,7 @@ TEST_F(Routing, ABusyShardIsAskedAgainAfterGrowingPauses) {
   EXPECT_EQ(outcome(read), "ok");
 }
 
-TEST_F(Routing, RetriesThinOutAsTheWaitGrowsOnceShardsTellOfFailovers) {
-  tell(directory(), Members{.format_level = kLevels.newest});
+TEST_F(Routing, RetriesThinOutAsTheWaitGrows) {
   read.timeout = 10s;
   submit(read);
   int tries = 0;

@@ -97,7 +97,6 @@ TEST_F(Sealed, AReadSaysThatItHasACacheLeaseOnlyWhileThatRuns) {
     return access.has_cache_lease;
   };
   hear_of_seal();
-  tell(directory(), Members{.format_level = kLevels.newest});
   EXPECT_FALSE(next_miss_says_so());
   permit();
   EXPECT_TRUE(next_miss_says_so());

@@ -50,16 +50,10 @@ class Usages : public ClientStory {
 
 TEST_F(Usages, AccessesThatOverlapWaitOnce) {
   join();
-  tell(directory(), Members{.format_level = kLevels.newest});
   const ClientUsage usage = reported_after_two_reads_at_once();
   EXPECT_EQ(usage.reads, 2);
   EXPECT_EQ(usage.waited_us, 20'000);
   EXPECT_GT(usage.elapsed_us, usage.waited_us);
-}
-
-TEST_F(Usages, APoolBelowLevel6IsToldNone) {
-  join();
-  EXPECT_EQ(reported_after_two_reads_at_once(), ClientUsage{});
 }
 
 }  // namespace

@@ -201,7 +201,8 @@ TEST_F(Orders, AReplacementThatCannotTakeTheCopiesIsRefused) {
   admin({{"command", "rebalance"}, {"enabled", false}});
   add("a2", 1024);
   add("b2");
-  EXPECT_EQ(drain("a0", {{"replacement", ""}})["code"], "not_found");
+  EXPECT_EQ(drain("a0", {{"replacement", ""}})["code"], "invalid");
+  EXPECT_EQ(drain("a0", {{"replacement", "c0"}})["code"], "not_found");
   const uint64_t copies = server("a0").usage.copies;
   for (const bool dry_run : {true, false}) {
     EXPECT_EQ(drain("a0", {{"replacement", "a2"}, {"dry_run", dry_run}})["missing_bytes"],

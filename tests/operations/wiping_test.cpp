@@ -34,8 +34,10 @@ TEST_P(DroppedRegion, LeavesNoneOfItsBytesInTheServersMemory) {
   const Bytes marked = std::as_bytes(std::span(page));
   for (uint64_t number = 0; number < dropped.pages; ++number) {
     // The first block is shared with a region that stays, and the others are freed whole.
-    if (number < kept.pages)
-      ASSERT_EQ(client.write(kept, number, std::as_bytes(std::span(other)).first<kPageSize>()).status, Status::ok);
+    if (number < kept.pages) {
+      ASSERT_EQ(client.write(kept, number, std::as_bytes(std::span(other)).first<kPageSize>()).status,
+                Status::ok);
+    }
     ASSERT_EQ(client.write(dropped, number, marked.first<kPageSize>()).status, Status::ok);
   }
   ASSERT_EQ(client.write_range(dropped, 7, 0, marked.first(512)).status, Status::ok);

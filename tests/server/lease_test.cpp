@@ -197,11 +197,11 @@ TEST_F(ShardLeases, AClockThatSeemsSteadyIsTrustedOnlyWhileThePoolDeclaresBareMe
   EXPECT_TRUE(reads_alone());
 }
 
-TEST_F(ShardLeases, AReadLeaseIsNotTrustedOnceBothClocksHaveBeenRestored) {
+TEST_F(ShardLeases, AReadLeaseIsNotTrustedOnceThePrimarysClockHasBeenRestored) {
   ASSERT_FALSE(reads_alone());
   ASSERT_TRUE(reads_alone());
   network_.set_clock_id(ClockId{1});
-  EXPECT_TRUE(reads_alone());
+  EXPECT_FALSE(reads_alone());
   client_clock_ = ClockId{3};
   EXPECT_FALSE(reads_alone());
   network_.set_clock_id(kSteadyClock);
