@@ -252,7 +252,8 @@ bool BlockSupplier::do_one_job(std::unique_lock<std::mutex>& lock, Instant& rest
   if (neediest.urgent_shortfall() > 0) return restock(neediest, lock) || frees;
   const Instant began = clock_now();
   if (began < rests_until) return frees;
-  if (!(neediest.shortfall() > 0 && restock(neediest, lock)) && !wipe_a_block(lock)) return frees;
+  const bool has_restocked = neediest.shortfall() > 0 && restock(neediest, lock);
+  if (!has_restocked && !wipe_a_block(lock)) return frees;
   rests_until = began + std::min((clock_now() - began) * (1 + kRestForWork), kReviewInterval);
   return true;
 }

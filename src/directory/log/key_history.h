@@ -1,6 +1,7 @@
 // Which keys the pool has given up. A directory's file can be out of date, and the log cannot.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
