@@ -17,6 +17,7 @@ class TableInvariants : public testing::Test {
   TableInvariants() {
     table_.apply(ServerRecord{ServerId{1}});
     for (const ShardId id : {kPrimary, kBackup, kSpare}) table_.apply(ShardRecord{{id}, ServerId{1}});
+    table_.apply(RegionRecord{.region = {1, kPages.size(), "r"}, .extent_pages = 8, .ready = true});
     table_.apply(pagepool::Run{kPages, run_});
   }
 
@@ -52,6 +53,13 @@ TEST_F(TableInvariants, OneShardIsNotTwoCopies) {
   run_.backup = kPrimary;
   run_.epoch = Epoch{6};
   EXPECT_DEATH(check(), "two roles");
+}
+
+TEST_F(TableInvariants, NoMoveBeginsInARegionThatIsBeingSwept) {
+  run_ = transition::move_backup(run_, kSpare, Epoch{6});
+  check();
+  table_.apply(DropRegion{.id = 1, .keeps_runs = true});
+  EXPECT_DEATH(check(), "while they are placed or swept");
 }
 
 class RecoveryInvariants : public TableInvariants {

@@ -1,3 +1,4 @@
+#include "server/copying/mover.h"
 #include "tests/server/shard_stage.h"
 
 namespace pagepool {
@@ -85,6 +86,58 @@ TEST_F(Moves, NoTimeoutThawsASliceOnceItHasAskedToPublish) {
   EXPECT_EQ(answer(holder_).verdict, Verdict::kUnavailable);
   EXPECT_EQ(shard_.stats().unfinished_writes, 0U);
   EXPECT_TRUE(network_.take<Abandon>(directory()).empty());
+}
+
+/// The directory has been asked to publish the written page, and news of other pages comes first.
+class PartlyDecidedMoves : public Moves {
+ protected:
+  static constexpr PageKey kMiddle = kRun.first + 40;
+  static constexpr PageKey kTail = kRun.first + 60;
+
+  void SetUp() override {
+    Moves::SetUp();
+    acknowledge_revocation();
+    confirm_pages(kThird);
+    ASSERT_EQ(network_.take_one<Publish>(directory()).range, kRun);
+  }
+  void tell_all(std::vector<pagepool::Run> runs) {
+    View view{.complete = true, .self = kSelf, .position = {1, 1}, .horizon = Epoch{3}, .newest = kThird};
+    for (const ShardId shard : {kSelf, kSecond, kThird}) view.members.push_back({shard, address_of(shard)});
+    view.runs = std::move(runs);
+    view.newest_client = kNewestClient;
+    view.enrolled.push_back({ClientId{1}});
+    tell(directory(), view);
+  }
+  [[nodiscard]] Placement intent() const { return *shard_.context()->table.placement_of(kPage); }
+  [[nodiscard]] bool takes_write() {
+    write(holder_, 1, 2, 0xbb);
+    return shard_.stats().unfinished_writes > 0;
+  }
+};
+
+TEST_F(PartlyDecidedMoves, StayFrozenWhenTheirEndIsCutOff) {
+  change({kTail, kRun.end}, {});
+  EXPECT_FALSE(takes_write());
+  change({kRun.first, kTail}, pair(kThird, kSecond, 2));
+  EXPECT_EQ(answer(holder_).verdict, Verdict::kNotHere);
+}
+
+TEST_F(PartlyDecidedMoves, StayFrozenWhenACompleteViewLacksTheirEnd) {
+  tell_all({{{kRun.first, kTail}, intent()}});
+  EXPECT_FALSE(takes_write());
+  EXPECT_EQ(network_.take<Publish>(directory()).size(), 1);
+  change({kRun.first, kTail}, pair(kSelf, kSecond, 3));
+  EXPECT_FALSE(shard_.mover()->awaits_decision(kPage));
+}
+
+// The first slice has come back as a backup, and the second has only left.
+TEST_F(PartlyDecidedMoves, GoOnBehindSlicesThatACompleteViewTellsOfOutOfOrder) {
+  const Placement rest = intent();
+  tell_all({{{kRun.first, kMiddle}, pair(kThird, kSelf, 3)}, {{kTail, kRun.end}, rest}});
+  EXPECT_FALSE(shard_.mover()->is_frozen(kTail - 1));
+  EXPECT_TRUE(shard_.mover()->is_frozen(kTail));
+  change({kTail, kRun.end}, pair(kThird, kSecond, 2));
+  EXPECT_FALSE(shard_.mover()->is_frozen(kTail));
 }
 
 class FrozenReads : public Moves {

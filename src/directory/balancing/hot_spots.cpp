@@ -103,7 +103,7 @@ std::vector<HotSpots::Spot> HotSpots::find_spots(Shards shards) const {
       if (is_hot(round_, *shard, key)) spots.push_back({only(key), shard->id(), rate});
     }
     for (const auto& [key, rate] : load.extents) {
-      if (rate < kWarmExtent * round_.fair_load(*shard->server) || table.runs().find(key) == nullptr)
+      if (rate < kWarmExtent * round_.fair_load(*shard->server) || table.usable_run_at(key) == nullptr)
         continue;
       const Range extent = table.extent_of(key);
       Range largest;

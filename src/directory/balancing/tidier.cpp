@@ -36,7 +36,7 @@ void Tidier::part_all() {
 void Tidier::gather_all() {
   const Term& term = round_.term;
   for (const auto& [key, since] : folder_.split_extents()) {
-    if (term.now() - since >= term.settings.pin_time && term.table.runs().find(key) != nullptr) {
+    if (term.now() - since >= term.settings.pin_time && term.table.usable_run_at(key) != nullptr) {
       gather(term.table.extent_of(key));
     }
   }

@@ -16,8 +16,9 @@ void Folder::run() {
   absl::erase_if(changed_, [&](PageKey key) {
     if (runs.find(key) == nullptr) return true;
     const Range extent = term_.table.extent_of(key);
-    const bool finished = fold(extent);
-    if (runs.find(key)->range == extent) {
+    // The rest is looked at once it is in use.
+    const bool finished = fold(extent) && extent == term_.table.placed_extent_of(key);
+    if (runs.find(key)->range.covers(extent)) {
       split_.erase(key);
     } else {
       split_.try_emplace(key, term_.now());

@@ -11,7 +11,7 @@ constexpr int kRestAfterAbandon = 1;
 }  // namespace
 
 std::optional<Replica> MovePlanner::replica_at(PageKey key, bool primary) const {
-  const auto* run = term_.table.runs().find(key);
+  const auto* run = term_.table.usable_run_at(key);
   if (run == nullptr || !transition::is_idle(run->value)) return std::nullopt;
   Replica replica{run->range, &term_.table.shard(run->value.primary), &term_.table.shard(run->value.backup),
                   primary};
@@ -23,24 +23,20 @@ std::vector<Replica> MovePlanner::replicas_on(const ShardEntry& shard, bool prim
                                               const std::function<bool(Range)>& may_move,
                                               PageKey from) const {
   std::vector<Replica> replicas;
-  const auto find_in = [&](const RangeSet& shared, Range keys) {
-    while (const auto* span = shared.first_from(keys.first)) {
-      keys.first = std::max(keys.first, span->range.first);
-      if (keys.empty()) break;
-      const Replica replica = replica_at(keys.first, primary).value();
-      if (!may_move || may_move(replica.range)) {
-        replicas.push_back(replica);
+  const auto find_with = [&](const ShardEntry& partner, Range keys) {
+    while (const auto* run = term_.table.first_idle_run(primary ? shard : partner,
+                                                        (primary ? partner : shard).id(), keys)) {
+      if (!may_move || may_move(run->range)) {
+        replicas.push_back({run->range, &shard, &partner, primary});
         return true;
       }
-      keys.first = replica.range.end;
+      keys.first = run->range.end;
     }
     return false;
   };
-  for (const auto& [partner, pages] : shard.partners) {
-    const auto& idle = primary ? shard.idle : term_.table.shard(partner).idle;
-    const auto shared = idle.find(primary ? partner : shard.id());
-    if (shared != idle.end() && !find_in(shared->second, {from, kEverything.end}))
-      find_in(shared->second, {0, from});
+  for (const auto& [id, pages] : shard.partners) {
+    const ShardEntry& partner = term_.table.shard(id);
+    if (!find_with(partner, {from, kEverything.end})) find_with(partner, {0, from});
   }
   return replicas;
 }
@@ -166,7 +162,7 @@ void MovePlanner::decide(ShardId sender, const Abandon& abandon) {
 void MovePlanner::decide(ShardId sender, const Filled& filled) {
   const auto* first = term_.table.runs().find(filled.range.first);
   if (first == nullptr) return;
-  const Range within = filled.range.clipped_to(term_.table.extent_of(filled.range.first));
+  const Range within = filled.range.clipped_to(term_.table.placed_extent_of(filled.range.first));
   for (const auto& [range, placement] : term_.table.runs().entries(within)) {
     if (!transition::is_filling(placement, filled.epoch, sender, term_.fates())) {
       term_.outbox.note("filled_ignored");

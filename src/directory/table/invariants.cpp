@@ -94,6 +94,9 @@ void check_run_change(const Table& table, Range range, const Placement& after) {
   table.runs().for_each(range, [&](Range part, const Placement& before) {
     check_follows(part.first, before, after);
     check_phases(part.first, before, after);
+    POOL_CHECK(
+        before.phase() != Phase::kWhole || !after.has_two_copies() || table.usable_part_of(part) == part,
+        "pages from {} are moved or folded while they are placed or swept", part.first);
   });
   POOL_CHECK(fits_its_phase(after), "pages from {} do not fit phase {}", range.first,
              static_cast<int>(after.phase()));

@@ -85,7 +85,30 @@ uint64_t Table::copies_on_evicted_shards() const {
   return copies;
 }
 
-Range Table::extent_of(PageKey key) const {
+Range Table::usable_part_of(Range range) const {
+  const RegionRecord* record = ready_region(region_of(range.first));
+  const PageKey end = record != nullptr ? std::min(keys_of(record->region).end, range.end) : 0;
+  return {range.first, std::max(range.first, end)};
+}
+
+const RangeMap<Placement>::Entry* Table::usable_run_at(PageKey key) const {
+  return usable_part_of(only(key)).empty() ? nullptr : runs_.find(key);
+}
+
+const RangeMap<Placement>::Entry* Table::first_idle_run(const ShardEntry& primary, ShardId backup,
+                                                        Range keys) const {
+  const auto shared = primary.idle.find(backup);
+  if (shared == primary.idle.end()) return nullptr;
+  while (const auto* span = shared->second.first_from(keys.first)) {
+    keys.first = std::max(keys.first, span->range.first);
+    if (keys.empty()) break;
+    if (const auto* run = usable_run_at(keys.first)) return run;
+    keys.first = placed_keys(regions_.at(region_of(keys.first))).end;
+  }
+  return nullptr;
+}
+
+Range Table::placed_extent_of(PageKey key) const {
   const RegionRecord& record = regions_.at(region_of(key));
   Range stretch = placed_keys(record);
   uint64_t pages = record.extent_pages;
@@ -126,13 +149,13 @@ const RegionRecord* Table::ready_region(uint32_t id) const {
 
 // A new epoch alone is of no use to a client, and accesses that named it would wait until the primary had it.
 void Table::note_layout_change(const Run& run) {
-  if (ready_region(region_of(run.range.first)) == nullptr) return;
+  const Range usable = usable_part_of(run.range);
   bool differs = false;
-  runs_.for_each(run.range, [&](Range /*range*/, Placement old) {
+  runs_.for_each(usable, [&](Range /*range*/, Placement old) {
     old.epoch = run.placement.epoch;
     differs = differs || location_of(old) != location_of(run.placement);
   });
-  if (differs) layout_changes_.add(totals_.index, run.range);
+  if (differs) layout_changes_.add(totals_.index, usable);
 }
 
 bool Table::is_begun_again(const RegionRecord& record) const {

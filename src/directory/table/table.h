@@ -74,7 +74,7 @@ struct ShardEntry {
   uint64_t changed_at = 0;      ///< No run that names it, or did, has changed since this index.
   RangeSet runs;                ///< All that name it.
   absl::btree_map<ShardId, uint64_t> partners;  ///< Pages of which one is primary and the other has a copy.
-  absl::btree_map<ShardId, RangeSet> idle;      ///< Its primaries that may move, by their whole backup.
+  absl::btree_map<ShardId, RangeSet> idle;      ///< By their backup. See Table::first_idle_run().
   RangeMap<Move> moves;                         ///< All that it has a part in.
 
   [[nodiscard]] ShardId id() const { return record.member.id; }
@@ -167,8 +167,20 @@ class Table {
   [[nodiscard]] uint64_t copies_on_evicted_shards() const;
   /// Of the regions that are ready, and since they have been.
   [[nodiscard]] const LayoutChanges& layout_changes() const { return layout_changes_; }
-  /// The extent that holds `key`, whose region must exist.
-  [[nodiscard]] Range extent_of(PageKey key) const;
+
+  /// The part of `range`, which lies in one region, that is in use. Runs are placed and swept in slices, and
+  /// until that is over they may have gaps between them, and may yet be taken back. So only repairs touch
+  /// them. Whoever moves, folds or locates runs finds them by the next three, which show no others.
+  [[nodiscard]] Range usable_part_of(Range range) const;
+  /// The run that holds `key`, if that is in use.
+  [[nodiscard]] const RangeMap<Placement>::Entry* usable_run_at(PageKey key) const;
+  /// The first run in use, among `keys`, that has this pair and may move. Null if there is none.
+  [[nodiscard]] const RangeMap<Placement>::Entry* first_idle_run(const ShardEntry& primary, ShardId backup,
+                                                                 Range keys = kEverything) const;
+  /// What is in use of the extent that holds `key`, whose region must exist.
+  [[nodiscard]] Range extent_of(PageKey key) const { return usable_part_of(placed_extent_of(key)); }
+  /// The same, with the pages that are being placed or swept.
+  [[nodiscard]] Range placed_extent_of(PageKey key) const;
 
   [[nodiscard]] const std::map<ShardId, ShardEntry>& shards() const { return shards_; }
   [[nodiscard]] const ShardEntry& shard(ShardId id) const { return shards_.at(id); }

@@ -165,9 +165,6 @@ void Mover::begin(Range range, const Placement& intent) {
 void Mover::take_decision(Move& move, Range decided, const Placement& placement) {
   // A complete View does not say whether a missing range was published or dropped. Waiting suits both.
   const bool left = placement.primary != context_.self;
-  // Slices are published in order, but a complete View tells of those that it leaves out before those that it
-  // lists.
-  if (left) decided.first = move.remaining.first;
   const bool published = left && move.asked().covers(decided);
   POOL_CHECK(published || !left || !placement.exists(), "pages from {} left without being copied",
              decided.first);
@@ -179,12 +176,16 @@ void Mover::take_decision(Move& move, Range decided, const Placement& placement)
     context_.network.note("move_cancelled");
   }
 
+  // News of some pages decides nothing for those before them, whose Publish may still commit. A complete View
+  // tells of the pages that it leaves out first, so those stay in the move until the cursor comes to them.
   if (decided.first == move.remaining.first) {
-    move.remaining.first = decided.end;
-  } else {
+    const auto* next = context_.table.runs.first_from(decided.end);
+    move.remaining.first =
+        next != nullptr ? std::clamp(next->range.first, decided.end, move.remaining.end) : move.remaining.end;
+  } else if (placement.exists() || decided.end == move.remaining.end) {
     move.remaining.end = decided.first;
   }
-  if (published && decided.end == move.whole.end) {
+  if (published && move.remaining.first == move.whole.end) {
     const Location location{move.intent.since, move.intent.target, move.intent.backup_of_target()};
     parts_.holders.announce({move.whole, location});
   }
