@@ -205,7 +205,7 @@ class HashTable::Writer {
   void flush();
   /// Flushes, and waits until every writer has called it with this `step` or a higher one. Steps are from 1.
   /// A task that is run again passes at once those that are over. Throws `retry` after `timeout`, and names
-  /// the writers that have not come. It may follow finish().
+  /// the writers that have not come. It may follow finish(). Throws `sealed` if a seal cuts it short.
   void barrier(std::uint64_t step, std::chrono::microseconds timeout = std::chrono::hours(1));
   /// Flushes, and says that the share ends here, for good. It does nothing if the writer has finished.
   void finish();

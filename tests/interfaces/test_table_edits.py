@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import pickle
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy
@@ -225,3 +226,42 @@ def test_floats_are_retained_by_their_value(create):
         writer.add([1, 2], [-0.5, 0.5], position=1)
         writer.retain(at_least=0, position=2)
     assert table.scan_stored()[0].tolist() == [2]
+
+
+def test_no_number_is_cut_to_an_integer(create, pool, request):
+    table = create(fields=[("errors", "f8", "last"), ("count", "u4", "add")])
+    writer, half = table.writer(0), numpy.array(2.5)
+    writer.update([1, 2, 3], {"errors": [0.2, 0.8, 0.95]}, position=1)
+    with pagepool.Client(pool.config) as client:
+        region = client.open_region(request.node.name)
+        for call in (lambda: writer.update([half], {"count": 1}, position=2),
+                     lambda: writer.update([1], {"count": [half]}, position=2),
+                     lambda: writer.erase([1], position=half), lambda: writer.barrier(half),
+                     lambda: client.create_region("half", half), lambda: client.limit_cache(half),
+                     lambda: pagepool.Client(pool.config, max_in_flight=half),
+                     lambda: region.set_expiry(numpy.timedelta64(3, "M"))):
+            with pytest.raises(pagepool.Invalid):
+                call()
+    writer.retain("errors", at_most=numpy.array(0.9), position=2)
+    writer.finish()
+    assert sorted(table.scan()[0]) == [1, 2]
+
+
+def test_a_drop_after_the_last_barrier_lets_the_waiters_see_it(create):
+    table = create(2)
+    with ThreadPoolExecutor(1) as threads:
+        waiter = threads.submit(lambda: table.writer(1).barrier(1))
+        time.sleep(0.5)  # Its polls are now far apart.
+        table.writer(0).barrier(1)
+        table.drop()
+        waiter.result()
+
+
+def test_no_tally_empties_the_slot_of_key_zero(pool, request):
+    with pagepool.Client(pool.config, timeout=60) as client:
+        region = client.create_region(request.node.name, 1)
+        region.tally(0, 0, 4, 0)
+        region.tally(0, 0, 4, 77, 100)
+        with pytest.raises(pagepool.Invalid, match="key 0"):
+            region.tally(0, 0, 4, 0, -1)
+        assert [region.tally(0, 0, 4, 77, -1), region.tally(0, 0, 4, 0)] == [100, 1]

@@ -49,8 +49,63 @@ TEST(TableBarrier, ATaskThatIsRunAgainAfterTheSealPasses) {
   make_tiny_table(region, 2);
   const HashTable table = open_in(region);
   for (const uint32_t number : {0, 1}) table.writer(number).finish();
+  ASSERT_THAT(try_barrier(table, 0, 1), HasSubstr("still waits"));
+  ASSERT_EQ(try_barrier(table, 1, 1), "");
   table.seal();
   EXPECT_EQ(status_of([&] { table.writer(0).barrier(1, 0s); }), Status::ok);
+}
+
+TEST(TableBarrier, AStepThatASealCutsShortIsAnErrorForThoseBeforeAndAfterIt) {
+  FakeRegion region;
+  make_tiny_table(region, 2);
+  const HashTable table = open_in(region);
+  for (const uint32_t number : {0, 1}) table.writer(number).finish();
+  ASSERT_THAT(try_barrier(table, 1, 1), HasSubstr("still waits"));
+  table.seal();
+  for (const uint32_t number : {0, 1})
+    EXPECT_EQ(status_of([&] { table.writer(number).barrier(1, 20s); }), Status::sealed) << number;
+}
+
+/// A late task has read its pages before the first writer passes, and goes on afterwards from each point.
+void expect_no_change_after_the_first_has_passed(uint32_t writers) {
+  FakeRegion start;
+  make_tiny_table(start, writers);
+  const hashing::Header header = hashing::Storage(pages_of(start)).header();
+  const hashing::BarrierLayout layout(header);
+  for (uint32_t number = 0; number < writers; ++number) {
+    const uint64_t word = hashing::BarrierLayout::kFirstMember + number % layout.group_size;
+    std::ignore = hashing::Storage(pages_of(start))
+                      .run(hashing::raise_word(layout.word_at(number / layout.group_size, word), 1));
+  }
+  const auto versions_in = [&](FakeRegion& region) {
+    std::vector<uint64_t> versions;
+    std::array<std::byte, kPageSize> page{};
+    for (uint64_t index = 0; index < layout.pages(); ++index)
+      versions.push_back(
+          hashing::Storage(pages_of(region)).run(Request::read({}, layout.first_page + index, page)).version);
+    return versions;
+  };
+  for (uint64_t step = 1, steps = 1; steps >= step - 1; ++step) {
+    FakeRegion region = start;
+    std::vector<uint64_t> saved;
+    steps = 0;
+    const hashing::Storage late(pages_of(region, [&] {
+      if (++steps == step) {
+        hashing::pass_barrier(hashing::Storage(pages_of(region)), header, 0, 1, 0s);
+        saved = versions_in(region);
+      }
+      return false;
+    }));
+    hashing::pass_barrier(late, header, writers - 1, 1, 0s);
+    if (steps >= step) {
+      EXPECT_EQ(versions_in(region), saved) << "at step " << step;
+    }
+  }
+}
+
+TEST(TableBarrier, NothingChangesOnceTheFirstWriterHasPassedSoItCanSaveTheTable) {
+  expect_no_change_after_the_first_has_passed(3);
+  expect_no_change_after_the_first_has_passed(130);
 }
 
 TEST(TableBarrier, NobodyWaitsForATaskThatDiedAfterItArrived) {

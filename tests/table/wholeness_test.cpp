@@ -288,12 +288,14 @@ TEST_F(TableWholeness, ATableOfAnEarlierReleaseGivesItsPositionsOnlyOnceItIsAdop
   }
 }
 
-TEST_F(TableWholeness, ATableThatAnEarlierReleaseSealedIsWholeAndNoInputsUntilItIsAdopted) {
+TEST_F(TableWholeness, ATableThatAnEarlierReleaseSealedIsNotWholeUntilItIsAdopted) {
   make_earlier_table(Header::kSecondMagic, Header::Phase::kSealed);
   EXPECT_EQ(status_of([&] { open(); }), Status::exists);
   const HashTable any = HashTable::open_any(pages_of(region));
-  EXPECT_EQ(counts_in(any), (Counts{{1, 1}}));
+  EXPECT_EQ(status_of([&] { counts_in(any); }), Status::conflict);
+  EXPECT_EQ(any.count_keys_stored(), 1);
   const HashTable::Writer writer = any.adopt(kInput, 2).writer(1);
+  EXPECT_EQ(counts_in(any), (Counts{{1, 1}}));
   EXPECT_TRUE(writer.is_finished());
   EXPECT_EQ(writer.position(), 9);
 }

@@ -1,6 +1,6 @@
 /* table_task TABLE WAY WRITER END [die] adds the keys from its writer's position up to END. Without WRITER it
  * seals the table, and prints how many keys have each count. With NAMES_INPUT it has today's calls, and WAY
- * is create, any or adopt. Otherwise it has those of release 0.5.0. */
+ * is create, any, stored or adopt. Otherwise it has those of release 0.5.0. */
 #include <pagepool/hash_table.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -40,8 +40,12 @@ int main(int argc, char** argv) {
   pagepool_table* table = table_by(argv[1], argv[2]);
   if (argc == 3) {
     size_t keys[kCounts] = {0};
+    __typeof__(&pagepool_table_scan) scan = pagepool_table_scan;
+#ifdef NAMES_INPUT
+    if (strcmp(argv[2], "stored") == 0) scan = pagepool_table_scan_stored;
+#endif
     check(pagepool_table_seal(table));
-    check(pagepool_table_scan(table, 1, 1, note, keys));
+    check(scan(table, 1, 1, note, keys));
     printf("%zu %zu %zu %zu\n", keys[0], keys[1], keys[2], keys[3]);
     return 0;
   }

@@ -45,7 +45,8 @@ def handed_to_todays_library(trial: Trial, new: Path) -> None:
     expect("", new, "begun", "adopt", 2, 3 * MILLION)
     expect(f"0 {MILLION} {MILLION} {MILLION}\n", new, "begun", "create")
 
-    expect(f"0 {MILLION} 0 0\n", new, "sealed", "any")
+    expect(f"0 {MILLION} 0 0\n", new, "sealed", "stored")
+    expect("from release 0.5.0", new, "sealed", "any")
     expect("from release 0.5.0", new, "sealed", "create", 0, MILLION)
     trial.load("h1")
     trial.finish()

@@ -14,6 +14,7 @@ from ._errors import (
     BY_STATUS, Ambiguous, Error, Interrupted, Invalid, NoRegion, Unfinished,
 )
 from ._native import Batch, CheckpointOptions, Operation
+from ._numbers import integer_or_none, whole_number
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -46,9 +47,10 @@ def _microseconds(seconds: float) -> int:
 
 
 def _size(pages: int) -> int:
-    if not (hasattr(pages, "__index__") and 0 < pages < 2**64):
+    number = integer_or_none(pages)
+    if number is None or not 0 < number < 2**64:
         raise Invalid(f"a region cannot have {pages} pages")
-    return pages
+    return number
 
 
 def _encoded(name: str) -> bytes:
@@ -157,8 +159,8 @@ class Client:
     ) -> None:
         self._open: _native.Client | None = _native.Client(
             os.fsencode(config), _encoded(name), _microseconds(timeout),
-            _microseconds(directory_timeout), max(max_in_flight, 0),
-            _encoded(job))
+            _microseconds(directory_timeout),
+            whole_number(max_in_flight, 64, "max_in_flight"), _encoded(job))
         self._connect_again = None if name else partial(
             Client, os.fsdecode(_pinned(config)), timeout=timeout,
             directory_timeout=directory_timeout, max_in_flight=max_in_flight,
@@ -212,9 +214,7 @@ class Client:
 
         The default is 256 MiB. Call it before reading any sealed region.
         """
-        if not 0 <= size < 2**64:
-            raise Invalid(f"a cache cannot have {size} bytes")
-        self._connection().limit_cache(size)
+        self._connection().limit_cache(whole_number(size, 64, "a cache's size"))
 
     def checkpoint(
         self, name: str, folder: Folder, *, part: int = 1, parts: int = 1,
@@ -368,7 +368,8 @@ class Region:
 
         Each call replaces the last, and 0 means never.
         """
-        self._client._connection().set_expiry(self._region, seconds)
+        self._client._connection().set_expiry(
+            self._region, whole_number(seconds, 63, "an expiry in seconds"))
 
     def read(
         self, page: int, into: Target, *, timeout: float | None = None,

@@ -7,6 +7,7 @@ from typing import Any
 
 from ._arrays import numpy
 from ._errors import Invalid
+from ._numbers import integer_or_none
 
 #: A name, a type, a rule and a number of elements. The type and the rule are
 #: places in the lists below.
@@ -68,7 +69,8 @@ def _fitted(given: Any, dtype: Any, name: str) -> Any:
     if dtype.kind != "f" and not hasattr(given, "dtype"):
         # NumPy would make floats of large integers beside small ones.
         array = numpy().asarray(given, object)
-        is_sound = all(hasattr(item, "__index__") for item in array.flat)
+        is_sound = all(integer_or_none(item) is not None
+                       for item in array.flat)
     else:
         is_sound = array.dtype.kind in ("biuf" if dtype.kind == "f" else "biu")
     if not is_sound:

@@ -13,6 +13,7 @@ from . import _fields, _native
 from ._arrays import numpy as _numpy
 from ._client import Client, _encoded, _microseconds, _pinned
 from ._errors import Exists, Invalid
+from ._numbers import integer_or_none, whole_number
 
 _INTEGER_SIZES = (1, 2, 4, 8)
 _PIECE_BYTES = 8 << 20
@@ -28,12 +29,6 @@ def _input(name: str) -> bytes:
 
 def _dtype(size: int) -> str:
     return f"<u{size}" if size in _INTEGER_SIZES else f"V{size}"
-
-
-def _number(value: int, bits: int, what: str) -> int:
-    if not (hasattr(value, "__index__") and 0 <= int(value) < 2**bits):
-        raise Invalid(f"{what} cannot be {value!r}")
-    return int(value)
 
 
 def _has_padding(dtype: Any) -> bool:
@@ -64,7 +59,7 @@ def _items(given: Any, size: int, what: str) -> Any:
     if isinstance(given, (list, tuple, range)):
         # NumPy would make floats of large integers beside small ones.
         items = [item if isinstance(item, bytes) and len(item) == size
-                 else _number(item, 8 * size, what).to_bytes(size, "little")
+                 else whole_number(item, 8 * size, what).to_bytes(size, "little")
                  for item in given]
         return numpy.ndarray(len(items), _dtype(size), b"".join(items))
     if (isinstance(given, (bytes, bytearray, memoryview, mmap))
@@ -90,7 +85,7 @@ def _items(given: Any, size: int, what: str) -> Any:
     if array.ndim == 1 and kind in "iu" and size in _INTEGER_SIZES:
         if array.size and (array.itemsize != size or what == "an amount"):
             for extreme in (array.min(), array.max()):
-                _number(extreme, 8 * size, what)
+                whole_number(extreme, 8 * size, what)
         if array.itemsize != size:
             return array.astype(_dtype(size))
         if _is_big_endian(array.dtype) and (kind == "u" or what != "a value"):
@@ -109,7 +104,8 @@ def _bound(value: float) -> int | float:
     """An int stays one, since a float would round it."""
     if not hasattr(value, "__float__"):
         raise Invalid(f"a bound must be a number, unlike {value!r}")
-    return int(value) if hasattr(value, "__index__") else float(value)
+    whole = integer_or_none(value)
+    return float(value) if whole is None else whole
 
 
 class _Options(NamedTuple):
@@ -250,11 +246,11 @@ class HashTable:
             value_size = _fields.dtype_of(native).itemsize
         way, options = _way(name, client, config, timeout)
         shape = _native.TableShape(
-            _number(key_size, 32, "key_size"),
-            _number(value_size, 32, "value_size"), counts,
-            _number(writers, 32, "writers"),
-            _number(neighbour_bits, 32, "neighbour_bits"),
-            _number(expected_keys, 64, "expected_keys"))
+            whole_number(key_size, 32, "key_size"),
+            whole_number(value_size, 32, "value_size"), counts,
+            whole_number(writers, 32, "writers"),
+            whole_number(neighbour_bits, 32, "neighbour_bits"),
+            whole_number(expected_keys, 64, "expected_keys"))
         return cls(_native.HashTable.create(
             way, _encoded(name), _input(input), shape, native,
         ), options, may_write=True)
@@ -286,13 +282,13 @@ class HashTable:
         sealed. Those releases can no longer use it.
         """
         return HashTable(self._table.adopt(
-            _input(input), _number(writers, 32, "writers"),
+            _input(input), whole_number(writers, 32, "writers"),
         ), self._options, may_write=True)
 
     def writer(self, number: int) -> Writer:
         """Takes over the writer of share `number`, such as the task's rank."""
         return Writer(self, self._table.writer(
-            _number(number, 32, "a writer's number")))
+            whole_number(number, 32, "a writer's number")))
 
     def look_up(self, keys: Any) -> Any:
         """The value of each key, or zeros if it is missing."""
@@ -315,7 +311,7 @@ class HashTable:
     def count_keys(self, part: int = 1, parts: int = 1) -> int:
         """How many keys that share has. It takes as long as its scan."""
         return self._table.count_keys(
-            _number(part, 32, "part"), _number(parts, 32, "parts"))
+            whole_number(part, 32, "part"), whole_number(parts, 32, "parts"))
 
     def look_up_stored(self, keys: Any) -> Any:
         """Like look_up(), in what is stored so far."""
@@ -338,7 +334,7 @@ class HashTable:
     def count_keys_stored(self, part: int = 1, parts: int = 1) -> int:
         """Like count_keys(), of what is stored so far."""
         return self._table.count_keys_stored(
-            _number(part, 32, "part"), _number(parts, 32, "parts"))
+            whole_number(part, 32, "part"), whole_number(parts, 32, "parts"))
 
     def merge(self) -> None:
         """Merges what is stored now, as the next look-ups would have to.
@@ -356,7 +352,7 @@ class HashTable:
 
     def limit_cache(self, size: int) -> None:
         """Sets the most bytes that it takes here once sealed, or 1 GiB."""
-        self._table.limit_cache(_number(size, 64, "a cache's size"))
+        self._table.limit_cache(whole_number(size, 64, "a cache's size"))
 
     def drop(self) -> None:
         """Discards the table for every task."""
@@ -367,7 +363,7 @@ class HashTable:
         scan: Callable[[int, int], tuple[Any, Any]], part: int, parts: int,
     ) -> Iterator[tuple[Any, Any]]:
         """A share is the sum of its halves, so pieces double while small."""
-        if not 1 <= _number(part, 32, "part") <= _number(parts, 32, "parts"):
+        if not 1 <= whole_number(part, 32, "part") <= whole_number(parts, 32, "parts"):
             raise Invalid("a part is numbered from 1 to the number of parts")
         part, parts = int(part), int(parts)
         pieces = 1 << min(20, 32 - parts.bit_length())
@@ -386,7 +382,7 @@ class HashTable:
         parts: int,
     ) -> tuple[Any, Any]:
         keys, values = call(
-            _number(part, 32, "part"), _number(parts, 32, "parts"))
+            whole_number(part, 32, "part"), whole_number(parts, 32, "parts"))
         found = _numpy().frombuffer(keys, _dtype(self.key_size))
         return found, _numpy().ndarray(len(found), self.dtype, values)
 
@@ -437,7 +433,7 @@ class Writer:
             return self._give(
                 "add", keys, 1 if amounts is None else amounts, position)
         keys = _items(keys, self._table.key_size, "a key")
-        position = _number(position, 64, "a position")
+        position = whole_number(position, 64, "a position")
         if amounts is None:
             return self._writer.add_ones(keys, position)
         amounts = _items(amounts, self._table.value_size, "an amount")
@@ -449,7 +445,7 @@ class Writer:
             return self._give("last", keys, values, position)
         self._writer.insert(_items(keys, self._table.key_size, "a key"),
                             _items(values, self._table.value_size, "a value"),
-                            _number(position, 64, "a position"))
+                            whole_number(position, 64, "a position"))
 
     def update(self, keys: Any, values: Any, *, position: int) -> None:
         """Joins each value to its key's, by the rules of the fields.
@@ -474,12 +470,12 @@ class Writer:
         records, names = _fields.records_of(
             values, self._table._record_dtype, len(keys))
         self._writer.update(
-            keys, records, _number(position, 64, "a position"), names)
+            keys, records, whole_number(position, 64, "a position"), names)
 
     def erase(self, keys: Any, *, position: int) -> None:
         """Removes those of the keys that are there."""
         self._writer.erase(_items(keys, self._table.key_size, "a key"),
-                           _number(position, 64, "a position"))
+                           whole_number(position, 64, "a position"))
 
     def retain(
         self, field: str = "", *, at_least: float = -math.inf,
@@ -493,7 +489,7 @@ class Writer:
         if self._table._sole_rule and not field:
             field = _SOLE_FIELD
         self._writer.retain(field, _bound(at_least), _bound(at_most),
-                            _number(position, 64, "a position"))
+                            whole_number(position, 64, "a position"))
 
     def barrier(self, step: int, *, timeout: float = 3600) -> None:
         """Flushes, and waits until every writer has reached `step`, from 1.
@@ -502,7 +498,7 @@ class Writer:
         Raises Retry after `timeout`, and names the writers that have not come.
         """
         self._writer.barrier(
-            _number(step, 64, "a step"), _microseconds(timeout))
+            whole_number(step, 64, "a step"), _microseconds(timeout))
 
     def flush(self) -> None:
         """Returns once everything up to `position` is stored."""

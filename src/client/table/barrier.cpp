@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
+#include <utility>
+
 #include "client/driver.h"
 #include "client/table/barrier_layout.h"
 #include "runtime/require.h"
@@ -9,12 +12,14 @@
 namespace pagepool::hashing {
 namespace {
 
-/// One writer's wait at one step.
+/// One writer's wait at one step. Once a member of the first group has passed, nobody changes the table for
+/// that step, so that it can be saved.
 class BarrierWait {
  public:
   BarrierWait(const Storage& storage, const Header& header, uint32_t number, uint64_t step)
       : storage_(storage),
         layout_(header),
+        number_(number),
         group_(number / layout_.group_size),
         member_(number % layout_.group_size),
         step_(step) {}
@@ -24,15 +29,26 @@ class BarrierWait {
     const bool has_turn = tries_++ % layout_.members_of(group_) == member_ || is_last_try;
     std::vector<uint64_t> words = read(group_);
     if (words[BarrierLayout::kPassed] >= step_) return true;
-    if (words[BarrierLayout::kFirstMember + member_] < step_) {
-      raise(group_, BarrierLayout::kFirstMember + member_);
+    if (const uint64_t own = BarrierLayout::kFirstMember + member_; words[own] < step_) {
+      std::ignore = storage_.run(raise_word(layout_.word_at(group_, own), step_));
       words = read(group_);
     }
     if (!late_among(words).empty()) return false;
+    if (layout_.groups == 1) return true;
     const bool is_first = words[BarrierLayout::kGathered] < step_ && raise(group_, BarrierLayout::kGathered);
-    if (layout_.groups > 1 && !((is_first || has_turn) && have_all_groups_come())) return false;
+    if (!(is_first || has_turn) || !have_all_groups_come()) return false;
+    for (uint64_t other = 1; group_ == 0 && other < layout_.groups; ++other) {
+      raise(other, BarrierLayout::kGathered);
+      raise(other, BarrierLayout::kPassed);
+    }
     raise(group_, BarrierLayout::kPassed);
     return true;
+  }
+
+  /// A task that has arrived only reads, so no refusal tells it of a seal. All take turns to read the header.
+  [[nodiscard]] bool finds_seal(bool is_last_try) const {
+    return (is_last_try || (tries_ + number_) % layout_.groups == 0) &&
+           storage_.header().phase >= Header::Phase::kSealing;
   }
 
   [[nodiscard]] std::vector<uint64_t> late_writers() const {
@@ -49,9 +65,15 @@ class BarrierWait {
     return storage_.read<uint64_t>(layout_.word_at(block, 0),
                                    BarrierLayout::kFirstMember + layout_.members_of(block));
   }
-  /// Whether the word was lower.
+  /// Whether the word was lower. Unlike a `fetch_max`, it leaves the page's version alone if not.
   bool raise(uint64_t block, uint64_t word) const {
-    return storage_.run(raise_word(layout_.word_at(block, word), step_)).previous < step_;
+    const uint64_t offset = layout_.word_at(block, word);
+    for (std::array<uint64_t, kPageSize / sizeof(uint64_t)> words{};;) {
+      const auto page = std::as_writable_bytes(std::span(words));
+      const Request seen = storage_.run(Request::read({}, offset / kPageSize, page));
+      if (std::exchange(words.at(offset % kPageSize / sizeof(uint64_t)), step_) >= step_) return false;
+      if (storage_.run(Request::write_if({}, seen.page, page, seen.version)).ok()) return true;
+    }
   }
   [[nodiscard]] std::vector<uint64_t> late_among(std::span<const uint64_t> words) const {
     std::vector<uint64_t> late;
@@ -79,41 +101,65 @@ class BarrierWait {
 
   const Storage& storage_;
   BarrierLayout layout_;
+  uint64_t number_;
   uint64_t group_;
   uint64_t member_;
   uint64_t step_;
   uint64_t tries_ = 0;
 };
 
-[[noreturn]] void give_up(std::span<const uint64_t> late, uint64_t step) {
+std::string describe(std::span<const uint64_t> late) {
   constexpr size_t kMostNamed = 20;
-  throw Error(
-      Status::retry,
-      fmt::format("barrier {} still waits for {} of the table's writers: {}{}. Call it again, and run "
-                  "any of their tasks that has ended again",
-                  step, late.size(), fmt::join(late.first(std::min(late.size(), kMostNamed)), ", "),
-                  late.size() > kMostNamed ? " and so on" : ""));
+  return fmt::format("{} of the table's writers: {}{}", late.size(),
+                     fmt::join(late.first(std::min(late.size(), kMostNamed)), ", "),
+                     late.size() > kMostNamed ? " and so on" : "");
+}
+
+constexpr std::chrono::microseconds kLongestPause{50'000};
+
+/// When this process last passed a barrier with others, through any handle.
+std::atomic<std::chrono::steady_clock::time_point> last_meeting{};
+
+/// False if the table is sealed first.
+bool wait_unless_sealed(BarrierWait& wait, uint64_t step, std::chrono::microseconds timeout) try {
+  using std::chrono::microseconds;
+  using std::chrono::steady_clock;
+  const auto began = steady_clock::now();
+  for (microseconds pause{100};; pause = std::min(pause + pause / 4, kLongestPause)) {
+    const bool is_late = std::chrono::floor<microseconds>(steady_clock::now() - began) >= timeout;
+    if (wait.try_to_pass(is_late)) return true;
+    if ((is_late || pause == kLongestPause) && wait.finds_seal(is_late)) return false;
+    if (!is_late) {
+      Context::Impl::sleep_for(pause);
+    } else if (const std::vector<uint64_t> late = wait.late_writers(); !late.empty()) {
+      throw Error(Status::retry, fmt::format("barrier {} still waits for {}. Call it again, and run any of "
+                                             "their tasks that has ended again",
+                                             step, describe(late)));
+    }
+  }
+} catch (const Error& error) {
+  if (error.status() != Status::sealed) throw;
+  return false;
 }
 
 }  // namespace
 
 void pass_barrier(const Storage& storage, const Header& header, uint32_t number, uint64_t step,
                   std::chrono::microseconds timeout) {
-  using std::chrono::microseconds;
-  using std::chrono::steady_clock;
-  constexpr microseconds kLongestPause{50'000};
   require(header.edits.barrier_page != 0, "the table was made by a library that had no barrier");
-  const auto began = steady_clock::now();
   BarrierWait wait(storage, header, number, step);
-  for (microseconds pause{100};; pause = std::min(pause + pause / 4, kLongestPause)) {
-    const bool is_late = std::chrono::floor<microseconds>(steady_clock::now() - began) >= timeout;
-    if (wait.try_to_pass(is_late)) return;
-    if (!is_late) {
-      Context::Impl::sleep_for(pause);
-    } else if (const std::vector<uint64_t> late = wait.late_writers(); !late.empty()) {
-      give_up(late, step);
-    }
+  const auto late = wait_unless_sealed(wait, step, timeout) ? std::vector<uint64_t>{} : wait.late_writers();
+  if (!late.empty()) {
+    throw Error(Status::sealed, fmt::format("the table was sealed while barrier {} lacked {}. A sealed table "
+                                            "takes no more steps, so seal it after the last barrier",
+                                            step, describe(late)));
   }
+  if (header.input.shares > 1) last_meeting = std::chrono::steady_clock::now();
+}
+
+void let_waiters_leave() {
+  const auto left = last_meeting.load() + 40 * kLongestPause - std::chrono::steady_clock::now();
+  if (left.count() > 0) Context::Impl::sleep_for(std::chrono::ceil<std::chrono::microseconds>(left));
 }
 
 }  // namespace pagepool::hashing

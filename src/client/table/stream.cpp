@@ -88,13 +88,8 @@ void Stream::store(Bytes batch, Progress progress) {
   stored_ = progress;
 }
 
-// Every writer of a sealed table has finished, which is all that a barrier could still wait for.
 void Stream::wait_for_others(const Header& header, uint64_t step, std::chrono::microseconds timeout) const {
-  try {
-    pass_barrier(storage_, header, number_, step, timeout);
-  } catch (const Error& error) {
-    if (!storage_.is_overtaken(error)) throw;
-  }
+  pass_barrier(storage_, header, number_, step, timeout);
 }
 
 Header Stream::reserve(uint64_t pages) {

@@ -50,11 +50,11 @@ void require_input(const Header& header, std::string_view input) {
 }
 
 void require_whole(const Storage& storage, const Header& header) {
-  if (header.phase >= Header::Phase::kSealing) return;
   if (!header.has_input()) {
     throw Error(Status::conflict,
                 fmt::format("{}. Read it by scan_stored() and look_up_stored(), or adopt() it", kNoInput));
   }
+  if (header.phase >= Header::Phase::kSealing) return;
   const std::vector<Progress> all = progress_of_writers(storage, header);
   std::vector<uint32_t> unfinished;
   for (uint32_t number = 0; number < header.input.shares; ++number) {
