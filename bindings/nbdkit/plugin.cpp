@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cctype>
 #include <cerrno>
 #include <cstdlib>
@@ -34,6 +35,7 @@ struct Plugin {
   bool serves_other_users = false;
   bool serves_other_machines = false;
   std::unique_ptr<RegionExport> served;
+  std::atomic<bool> has_had_writer = false;
 };
 
 Plugin& plugin() {
@@ -42,6 +44,10 @@ Plugin& plugin() {
 }
 
 using Connection = BlockDevice::Connection;
+
+/// Whether this thread has accepted a client, and failed none of its requests. Any other open is a filter's,
+/// under a connection whose past the new handle would not know.
+thread_local bool is_new_client = false;
 
 /// nbdkit knows which connection is meant by the thread that asks. The family is AF_UNSPEC if it cannot tell.
 sockaddr_storage peer_address() {
@@ -159,6 +165,7 @@ int after_fork() {
 }
 
 int admit_peer(int /*read_only*/) {
+  is_new_client = true;
   return guarded([] {
     const sockaddr_storage peer = peer_address();
     if (peer.ss_family == AF_UNIX || plugin().serves_other_machines) return;
@@ -174,8 +181,14 @@ int admit_peer(int /*read_only*/) {
 void* open_connection(int read_only) {
   std::unique_ptr<Connection> handle;
   guarded([&] {
+    if (!is_new_client && plugin().has_had_writer) {
+      throw Error(Status::invalid,
+                  "a filter such as retry may not reopen a connection, since it would send a refused write "
+                  "again. Leave the filter out: requests already wait for timeout=");
+    }
     RegionExport& served = *plugin().served;
     BlockDevice& device = read_only != 0 || served.is_sealed() ? served.reader() : served.writer();
+    if (&device != &served.reader()) plugin().has_had_writer = true;
     handle = std::make_unique<Connection>(device, has_hung_up, find_peer());
   });
   return handle.release();
@@ -185,20 +198,27 @@ int can_write(void* handle) {
   return &static_cast<Connection*>(handle)->device() != &plugin().served->reader() ? 1 : 0;
 }
 
+template <typename Call>
+int serve(const Call& request) noexcept {
+  const int result = guarded(request);
+  if (result != 0) is_new_client = false;
+  return result;
+}
+
 int read_bytes(void* handle, void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
-  return guarded([&] {
+  return serve([&] {
     static_cast<Connection*>(handle)->device().read(offset, {static_cast<std::byte*>(buffer), count});
   });
 }
 
 int write_bytes(void* handle, const void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
-  return guarded([&] {
+  return serve([&] {
     static_cast<Connection*>(handle)->write(offset, {static_cast<const std::byte*>(buffer), count});
   });
 }
 
 int flush(void* handle, uint32_t /*flags*/) {
-  return guarded([&] { static_cast<Connection*>(handle)->flush(); });
+  return serve([&] { static_cast<Connection*>(handle)->flush(); });
 }
 
 int block_size(void* /*handle*/, uint32_t* minimum, uint32_t* preferred, uint32_t* maximum) {

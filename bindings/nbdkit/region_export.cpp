@@ -1,12 +1,22 @@
 #include "region_export.h"
 
 #include <fmt/core.h>
+#include <sys/utsname.h>
+#include <unistd.h>
 
 #include <random>
 #include <thread>
 
 namespace pagepool {
 namespace {
+
+/// Under the usual name, an operator who fenced it would think that the nbdkit can write no more.
+Options as_reader(Options options) {
+  utsname machine{};
+  uname(&machine);
+  options.name = fmt::format("{}:{}:reads-only", machine.nodename, getpid());
+  return options;
+}
 
 Options as_only_writer(Options options, const Region& region) {
   options.name = fmt::format("*/nbdkit-{}", region.id);
@@ -22,7 +32,7 @@ Options as_named_writer(Options options, const Region& region, std::string_view 
 }  // namespace
 
 RegionExport::RegionExport(const Options& options, std::string_view region, std::string_view writer)
-    : reader_(options, region),
+    : reader_(as_reader(options), region),
       writer_(writer.empty() ? as_only_writer(options, reader_.region())
                              : as_named_writer(options, reader_.region(), writer),
               region),

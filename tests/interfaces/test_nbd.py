@@ -151,6 +151,25 @@ def test_a_write_that_a_tunnel_may_have_held_up_is_refused(workshop, pool, comma
         assert new.call(Link.READ, size=3) == expected
 
 
+@pytest.mark.parametrize("threads", [1, 16])
+def test_the_retry_filter_does_not_send_a_refused_write_again(workshop, pool, threads):
+    name = f"retried-{threads}"
+    with disk(workshop, pool, name, "--filter=retry", f"--threads={threads}", "retries=1", "retry-delay=1"):
+        tunnel, new = (Link(str(workshop.scratch / name)) for _ in range(2))
+        tunnel.open()
+        new.open()
+        assert new.call(Link.WRITE, b"new") is not None
+        assert tunnel.call(Link.WRITE, b"old") is None
+        assert new.call(Link.READ, size=3) == b"new"
+
+
+def test_only_a_client_that_says_it_reads_has_the_name_of_the_process(workshop, pool):
+    with disk(workshop, pool, "listed"):
+        own = f"{socket.gethostname()}:{int((workshop.scratch / 'listed.pid').read_text())}"
+        names = [client["name"] for client in pool.run("hosts")["hosts"]]
+        assert f"{own}:reads-only" in names
+
+
 @contextmanager
 def two_tcp_links(workshop, pool, folder, name, size="1MiB"):
     """The older comes first."""

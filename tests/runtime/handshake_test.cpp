@@ -137,6 +137,13 @@ TEST_F(Authentication, ACallerThatIsTooOldIsToldSoAndRemembered) {
   EXPECT_GT(server.endpoint.handshakes().outdated_caller, Instant::min());
 }
 
+TEST_F(Authentication, AClientThatIsTooOldIsNotRememberedSinceItHoldsNoPages) {
+  Config other = config;
+  other.credentials.levels = {1, 1};
+  EXPECT_THAT(expect_denied(other, Role::kClient), HasSubstr("so this program is too old"));
+  EXPECT_EQ(server.endpoint.handshakes().outdated_caller, Instant::min());
+}
+
 TEST_F(Authentication, AMissingKeyIsNamed) {
   const Config clients = config.limited_to(Role::kClient);
   EXPECT_THAT([&] { Endpoint(loop, clients, Role::kOperator); },

@@ -234,7 +234,8 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
       const Levels ours = link.handshake->own_levels();
       const Levels theirs = link.handshake->peer_levels();
       const bool older = theirs.newest < ours.oldest;
-      if (older && link.accepted) link.owner->handshakes_.outdated_caller = now;
+      if (older && link.accepted && link.handshake->role() == Role::kServer)
+        link.owner->handshakes_.outdated_caller = now;
       return deny(link,
                   fmt::format("it has {} and this program has {}, so {} is too old", format_levels(theirs),
                               format_levels(ours), older ? "it" : "this program"));
