@@ -66,7 +66,7 @@ struct Call final : Lineup {
   std::vector<size_t> skip_all(std::span<Request> batch) {
     line_up(batch, false);
     group(kPlaces);
-    enter(0, false);
+    enter_at_once(0);
     std::vector<size_t> order;
     for (; has_unstarted(); skip_next()) order.push_back(next());
     return order;

@@ -1,11 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <bit>
 #include <span>
 #include <thread>
-#include <unordered_map>
 #include <vector>
 
 #include "client_core/client_core.h"
@@ -16,9 +16,15 @@ namespace pagepool {
 
 /// The requests of one call, on their way through the core. It is whom their cookies name.
 ///
-/// It keeps each page's order, and the outcomes of the call's own writes in doubt. So those start first,
-/// ahead of any write that would abandon them, and it never has more writes at stake than the client
-/// remembers.
+/// **A page's requests take effect oldest first, and new work is as old as its place in the array.** A write
+/// in doubt may have landed, so it counts as the oldest. One that fails holds back all that follow it. Where
+/// the array puts new work ahead of a failure, and that matters, misplaced_failures() settles it.
+///
+/// It also keeps the outcomes of the call's own writes in doubt, so it never has more writes at stake than
+/// the client remembers.
+///
+/// A call goes through line_up(), enter(), claim_next() and sort(), and then starts its requests. What takes
+/// a time that grows with the call needs no lock.
 class Lineup : private Gate {
  public:
   /// The most writes of one call that are under way or in doubt.
@@ -33,9 +39,14 @@ class Lineup : private Gate {
   /// Then lets new work start in the order that takes the fewest packets. Not for a batch that submit() has
   /// cut.
   void group(size_t places);
-  /// Gives them their numbers, under the lock. `cut_at` is that of a batch which submit() has cut, or zero.
-  /// Failures start oldest first. In a queue, new work starts after them, and otherwise where it lies.
-  void enter(uint64_t cut_at, bool is_queue);
+  /// Under the lock. `cut_at` is that of a batch which submit() has cut, or zero.
+  void enter(uint64_t cut_at);
+  [[nodiscard]] bool has_unclaimed() const { return claimed_ < places_.size(); }
+  /// Finds out the age of one more request, under the lock.
+  void claim_next();
+  void sort();
+  /// The last three in one, for a call that is short enough to hold the lock throughout.
+  void enter_at_once(uint64_t cut_at);
 
   [[nodiscard]] bool has_unstarted() const { return unstarted_ > 0; }
   /// The index of the first of those to start.
@@ -63,7 +74,7 @@ class Lineup : private Gate {
  private:
   enum class State : uint8_t { kNotOurs, kInDoubt, kUnstarted, kStarted, kPassed, kResumed };
 
-  /// The lowest numbers that have failed on a page in this call.
+  /// The lowest ranks that have failed on a page in this call.
   struct Lowest {
     uint64_t any = UINT64_MAX;
     uint64_t write = UINT64_MAX;
@@ -73,7 +84,7 @@ class Lineup : private Gate {
   [[nodiscard]] size_t index_of(const Request& request) const { return &request - requests_.data(); }
   [[nodiscard]] Permits::Place place_of(const Request& request) const;
   [[nodiscard]] bool keeps_order(const Request& request) const;
-  void find_next();
+  [[nodiscard]] uint64_t rank_at(size_t index) const;
 
   [[nodiscard]] uint64_t number_of(const Request& request) const override { return place_of(request).number; }
   Status on_turn(const Request& request) override;
@@ -83,17 +94,17 @@ class Lineup : private Gate {
   std::span<Request> requests_;
   std::thread::id thread_;
   absl::InlinedVector<State, 64> states_;
-  std::vector<Permits::Place> places_;          ///< Empty unless some have failed before.
-  std::vector<size_t> order_;                   ///< In which they start. Empty if that is the array's.
-  std::unordered_map<PageKey, Lowest> failed_;  ///< Not Abseil's, for the same reason as in Permits.
+  std::vector<Permits::Place> places_;  ///< Empty unless some have failed before.
+  size_t claimed_ = 0;
+  std::vector<uint64_t> misplaced_;  ///< The marks that have yet to be cancelled.
+  std::vector<size_t> order_;        ///< In which they start. Empty if that is the array's, and all do.
+  absl::btree_map<PageKey, Lowest> failed_;
   uint64_t first_number_ = 0;
   uint64_t cut_at_ = 0;
-  bool has_marks_ = false;
   bool is_alone_ = false;
   size_t unstarted_ = 0;
-  size_t writes_ = 0;                 ///< Under way.
-  size_t doubts_ = 0;                 ///< Whose outcomes can still be had.
-  State starting_ = State::kInDoubt;  ///< Whose turn it is.
+  size_t writes_ = 0;  ///< Under way.
+  size_t doubts_ = 0;  ///< Whose outcomes can still be had.
   size_t next_ = 0;
   std::vector<PageKey> written_;  ///< In order. Empty unless the call has reads too.
 };

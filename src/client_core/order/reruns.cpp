@@ -121,13 +121,27 @@ bool has_outcome(const Request& request) {
   return !request.in_doubt && (request.finished() || (request.status == Status::ambiguous && is_hidden));
 }
 
-/// Makes the request unfinished. A write in doubt keeps what it needs to be sent as the same write.
-void reset(Request& request) {
-  if (has_outcome(request)) request.previous = 0;  // What a word held must not pass for a mark.
+/// Whether it is a write that has landed and been refused, which only a blocking call can take further.
+bool stays_refused(const Request& request) {
+  return looks_landed(request) && past_of(request) == Past::kLanded;
+}
+
+/// Makes the request unfinished. It keeps its receipt, a cut, and its mark unless it has been changed.
+void make_unfinished(Request& request) {
+  if (has_outcome(request)) {
+    request.previous = 0;  // What a word held must not pass for a mark.
+    request.ticket &= ~kHidesOutcome;
+  }
+  if (request.finished() || request.status == Status::ambiguous) request.version = 0;
   // A failure has no ticket if its last call threw, and is then taken to be unchanged.
   if (mark_in(request) != 0 && request.ticket != 0 && past_of(request) == Past::kNone) set_mark(request, 0);
   request.status = request.in_doubt ? Status::in_doubt : Status::retry;
-  if (!request.in_doubt) request.ticket = request.version = 0;
+}
+
+/// The same, with no receipt. A write in doubt keeps what it needs to be sent as the same write.
+void reset(Request& request) {
+  make_unfinished(request);
+  if (!request.in_doubt) request.ticket = 0;
 }
 
 enum class Meaning : uint8_t { kNewWork, kRerun, kEither };
@@ -198,7 +212,7 @@ void BatchRun::resume() {
 
 void BatchRun::forget() {
   is_anew_ = true;
-  for (Request& request : batch_) request.previous = 0;
+  for (Request& request : batch_) request.previous = request.version = 0;
   reset_all();
 }
 
@@ -272,7 +286,7 @@ RerunSigns judge_submitted(std::span<Request> batch, RerunSigns signs) {
 
 uint32_t reopen_submitted(Request& request) {
   if (request.status == Status::in_flight) lose_track_of(request);
-  if (looks_landed(request) && past_of(request) == Past::kLanded) return 0;  // It stays refused.
+  if (stays_refused(request)) return 0;
   const uint32_t digest = is_open_in_a_run(request) ? digest_in(request) : 0;
   reset(request);
   return digest;
@@ -284,7 +298,8 @@ void conclude_submitted(Request& request, uint32_t digest) {
 }
 
 Cut cut_in(const Request& request) {
-  if (request.status == Status::ambiguous) return {.signs = {.has_open = true}, .is_judged = true};
+  if (request.status == Status::ambiguous)
+    return {.signs = {.has_open = true}, .is_judged = stays_refused(request)};
   const uint64_t bits = request.finished() ? 0 : request.version;
   return {bits >> 2U, {(bits & 1U) != 0, (bits & 2U) != 0}, bits != 0};
 }
@@ -297,9 +312,16 @@ uint64_t first_cut_in(std::span<const Request> requests) {
   return first;
 }
 
+void reopen_cut(std::span<Request> requests) {
+  for (Request& request : requests) {
+    if (request.status == Status::in_flight) lose_track_of(request);
+    if (!stays_refused(request)) make_unfinished(request);
+  }
+}
+
 void set_cut(std::span<Request> requests, uint64_t at, RerunSigns signs) {
   for (Request& request : requests) {
-    if (request.finished() || cut_in(request).is_judged) continue;
+    if (cut_in(request).is_judged) continue;
     request.version = at << 2U | (signs.has_open ? 1U : 0U) | (signs.has_unfinished ? 2U : 0U);
   }
 }

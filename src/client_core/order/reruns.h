@@ -78,6 +78,8 @@ struct Cut {
 [[nodiscard]] Cut cut_in(const Request& request);
 /// The earliest `at`, or zero.
 [[nodiscard]] uint64_t first_cut_in(std::span<const Request> requests);
+/// Comes after judge_submitted(). A conflict or a refusal has no room for a cut until it is unfinished.
+void reopen_cut(std::span<Request> requests);
 void set_cut(std::span<Request> requests, uint64_t at, RerunSigns signs);
 
 /// A request that has failed has room for a number up to this, which its copies carry. Permits says what for.

@@ -142,8 +142,12 @@ void PageHistory::finish(const Call& call, Request request) {
   request = counted_from_one(request);
   const bool writes = is_write(request.operation);
   if (writes && (request.ok() || request.in_doubt)) writes_[call.write].was_sent = true;
-  POOL_CHECK(request.status != Status::ambiguous || (writes && has_newer_write(call)),
+  POOL_CHECK(request.status != Status::ambiguous ||
+                 (writes && (has_newer_write(call) || writes_[call.write].is_misplaced)),
              "write {} to page {} is refused, and no newer one was sent", call.write, describe_page(key_));
+  POOL_CHECK(!writes || !writes_[call.write].is_misplaced || !(request.finished() || request.in_doubt),
+             "write {} to page {} is sent, though a new write to its bytes lay ahead of it", call.write,
+             describe_page(key_));
   if (request.status == Status::ok || request.status == Status::conflict) see_version(call, request.version);
   if (request.status == Status::conflict) {
     POOL_CHECK(request.operation == Operation::compare_swap || request.operation == Operation::tally ||

@@ -35,6 +35,8 @@ class PageHistory {
   [[nodiscard]] Call begin_again(const Call& failed);
   /// Whether its client has begun a later write that has landed or been in doubt.
   [[nodiscard]] bool has_newer_write(const Call& call) const;
+  /// Its program has put it behind a new write to its bytes, so it must never be sent.
+  void misplace(const Call& failed) { writes_[failed.write].is_misplaced = true; }
   /// Judges a result. A write in doubt may be finished again, with its first Call.
   void finish(const Call& call, Request request);
   /// From now on, no write by `client` may land.
@@ -58,6 +60,7 @@ class PageHistory {
     uint64_t latest = kOpenEnded;
     uint64_t turn = 0;      ///< Rises with each write that begins, or begins again.
     bool was_sent = false;  ///< It has given `ok`, or been in doubt.
+    bool is_misplaced = false;
     bool landed = false;
     bool refused = false;
     bool placed = false;
