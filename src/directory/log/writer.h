@@ -102,6 +102,7 @@ class LogWriter {
   RangeSet unsaved_;
   RangeSet unsaved_clients_;  ///< Likewise, by their ids.
   std::deque<uint64_t> unsaved_nonces_;
+  std::deque<Bar> unsaved_bars_;
   uint64_t logged_before_snapshot_ = 0;
 
   // What is yet to be deleted, now that a snapshot has replaced `replaced_`.

@@ -36,6 +36,7 @@ void Table::describe(const std::function<void(const Change&)>& yield) const {
   for (const auto& [id, client] : clients_) yield(client);
   for (const auto& [id, client] : timed_out_) yield(client);
   for (const uint64_t nonce : fenced_nonces_.in_order()) yield(FencedNonce{nonce});
+  std::ranges::for_each(bars_.in_order(), std::cref(yield));
   describe_regions(yield);
   runs_.for_each(kEverything, [&](Range range, const Placement& placement) { yield(Run{range, placement}); });
 }

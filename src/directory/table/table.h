@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 
+#include "directory/table/bars.h"
 #include "directory/table/changes.h"
 #include "directory/table/client_lookup.h"
 #include "directory/table/dropped_regions.h"
@@ -198,6 +199,7 @@ class Table {
   /// Clients that were retired for silence, and have not been fenced since. Their clients may come back.
   [[nodiscard]] const std::map<ClientId, ClientRecord>& timed_out() const { return timed_out_; }
   [[nodiscard]] const FencedNonces& fenced_nonces() const { return fenced_nonces_; }
+  [[nodiscard]] const Bars& bars() const { return bars_; }
   [[nodiscard]] const Retirees& retirees() const { return retirees_; }
   [[nodiscard]] const ClientLookup& client_lookup() const { return client_lookup_; }
   /// The record, live or timed out, with this id or else the next higher one. Null if there is none.
@@ -235,6 +237,7 @@ class Table {
   void take(const ExpiredRegion& expired);
   void take(const DroppedRegion& dropped) { dropped_regions_.add(dropped); }
   void take(const FencedNonce& fenced) { fenced_nonces_.add(fenced.nonce); }
+  void take(const Bar& bar) { bars_.add(bar); }
   void take(const ForgetShard& forget);
   void take(const ForgetServer& forget) { servers_.erase(forget.id); }
   void take(const RetireClient& retire);
@@ -274,6 +277,7 @@ class Table {
   std::deque<ExpiredRegion> expired_regions_;     ///< Likewise.
   DroppedRegions dropped_regions_;
   FencedNonces fenced_nonces_;
+  Bars bars_;
   Retirees retirees_;
   TimeLed time_led_;
   SettingsRecord settings_;
