@@ -51,7 +51,7 @@ Say that every server which has heard of a lost commit is out of the leader's re
 | They come back within 1,024 marks | The leader halts | It does |
 | They come back later | They take the old table | Yes, if every mark were kept |
 
-So this [stays on the list](bugs/leaders-image-behind-a-cut.md). I had argued that the first row is beyond software, since the leader and all that it hears have the state and the inputs of a sound run.
+A later [decision](lost-evictions.md) closed most of this. I had argued that the first row is beyond software, since the leader and all that it hears have the state and the inputs of a sound run.
 A second model refuted that: the runs are alike only because this protocol acts on a commit that few servers have heard of. It also found the changed tests as strict.
 
 ## Tests

@@ -18,7 +18,7 @@ constexpr const char* kRestored = "the pool's etcd was restored from an old copy
 Leader::Leader(Network& network, ReplicatedLog& log, const Settings& settings, const Survey& survey,
                Instant now)
     : log_(log),
-      term_(network, log.table(), log.writer(), settings, now),
+      term_(network, log.table(), log.writer(), settings, now, log.began_vouched()),
       planner_(term_),
       shards_(term_),
       caches_(term_),
@@ -96,6 +96,7 @@ Instant Leader::on_turn(Instant now) {
   term_.watch.observe(now);
   if (doubt_) return kNever;
   Instant due = planner_.health.run();
+  if (vouching_.fires(now, term_.watch.tick())) store_vouching();
   clients_.run();
   due = std::min(due, turnstile_.run());
   if (caches_.run()) due = now;
@@ -107,7 +108,7 @@ Instant Leader::on_turn(Instant now) {
   // What is decided now rides on the commit that is about to start.
   LogWriter& log = log_.writer();
   if (!log.transaction()) {
-    planner_.run(clients_.last_readers());
+    planner_.run(clients_.last_readers(), is_vouched_);
     if (planner_.mover.due() == kNever) answer_calls();
     due = std::min(due, planner_.mover.due());
     if (planner_.repairer.is_behind() || planner_.returns.is_behind()) due = now;
@@ -122,6 +123,20 @@ Instant Leader::on_turn(Instant now) {
   due = std::min(due, feed_.run());
   term_.outbox.release();
   return due;
+}
+
+void Leader::store_vouching() {
+  // An image that nobody has joined again would otherwise pass its word on to a standby that they do reach.
+  const bool is_heard = !term_.watch.has_gathered() || planner_.health.reports().hears_half();
+  is_vouched_ = term_.watch.is_vouched(term_.table);
+  log_.writer().set_vouched(is_heard && is_vouched_);
+  // A shard that is away may come back with any mark since the last that it vouched for.
+  const auto is_away = [fate = term_.fates()](const auto& listed) {
+    return listed.second.evicted() && fate(listed.first) == transition::Fate::kAway;
+  };
+  const Contact* last = term_.watch.last_to_vouch();
+  if (last != nullptr && std::ranges::none_of(term_.table.shards(), is_away))
+    log_.writer().on_vouched(last->vouched);
 }
 
 std::string Leader::status() const {
@@ -160,9 +175,7 @@ bool Leader::disowns(LinkId link, Bookmark seen) {
 
 void Leader::on_join(LinkId link, const Join& join) {
   if (term_.table.extends(join.position)) return turnstile_.on_join(link, join);
-  // A server left over from another life must not stop a pool that has servers of its own. Until it has one,
-  // etcd may have been wiped by mistake, and an empty pool that looks healthy would hide that.
-  if (is_shut_out(term_.table, join) && disowns(link, {join.life, join.position})) return;
+  if (is_of_another_pool(term_.table, join) && disowns(link, {join.life, join.position})) return;
   doubt_history(is_valid_name(join.profile.server) ? join.profile.server : "a server", join.position);
 }
 
@@ -174,7 +187,6 @@ void Leader::doubt_history(std::string_view reporter, Position seen) {
 void Leader::on_report(ShardId shard, const Report& report) {
   const std::string& server = term_.table.shard(shard).server->name();
   if (!term_.table.extends(report.position)) return doubt_history(server, report.position);
-  log_.writer().on_vouched(report.position.index);
   term_.watch.on_report(shard, report);
   planner_.loads.on_report(shard, report);
   planner_.health.on_report(shard, report);

@@ -49,6 +49,7 @@ class Leader {
   /// If `seen` is not in this table's history, tells the peer why, closes its link and returns true.
   [[nodiscard]] bool disowns(LinkId link, Bookmark seen);
   void forget(LinkId link);
+  void store_vouching();
 
   ReplicatedLog& log_;
   Term term_;
@@ -66,6 +67,8 @@ class Leader {
   TableEvents events_;
   AgentKeys agents_{term_.outbox};
   Admin admin_;
+  Trigger vouching_;
+  bool is_vouched_ = false;  ///< As of the last tick.
   /// An answer takes a commit. While pages move these wait to share the beat's, which theirs would delay.
   std::vector<std::pair<LinkId, AdminCall>> calls_;
   /// Why to halt, once the commit with this number shows that we are not merely a deposed leader.

@@ -261,6 +261,8 @@ void Membership::heartbeat() {
   forwarding_.age(context_.now, directory_.joined());
   handovers_.clear();  // Their sources ask again at each heartbeat.
   ++heartbeats_;
+  // An old image that counted on by itself would soon have as many as the leader had heard.
+  if (directory_.take_answer()) counted_ = heartbeats_;
   note_standing(copies_.notes.standing().seen);
   directory_.on_heartbeat(make_report(), context_.now);
   forced_steps_ = 0;
@@ -301,7 +303,7 @@ Report Membership::make_report() {
   }
   report.leased_clients = sessions_.next_of_list();
   report.paced = transfers_.take_paced();
-  report.heartbeats = heartbeats_;
+  report.heartbeats = counted_;
   report.queued = queued_;
   report.drops_writes = backup_.drops_writes();
   report.withheld = takeover_.stranded();
@@ -343,7 +345,7 @@ void Membership::report_once_anchored() {
 }
 
 void Membership::note_end() {
-  heartbeats_ = kFinalCount;
+  counted_ = table_.format_level >= kLevel7 ? counted_ | kFinalBit : kFinalCount;
   note_standing(copies_.notes.standing().seen);
 }
 

@@ -148,6 +148,29 @@ TEST_P(WokenServer, IsDoubtedOnlyIfItHasLostHeartbeatsOrAPeerHasToldIt) {
 
 INSTANTIATE_TEST_SUITE_P(Heartbeats, WokenServer, testing::Combine(testing::Values(9, 10), testing::Bool()));
 
+TEST_F(Stage, TwoImagesThatAreKnownToBeOldDoNotVouchForEachOther) {
+  start(2);
+  create("r", 4096);
+  ASSERT_EQ(admin({{"command", "rebalance"}, {"enabled", false}})["ok"], true);
+  for (const char* name : {"s2", "s3"}) add_server(name);
+  run_for(2s);
+  copying = false;
+  for (const char* name : {"s0", "s1"}) {
+    deliver(leader().directory, shard(name).link, Report{.heartbeats = 10}, now);
+    shard(name).join.heartbeats = 9;
+    leader().network.close(shard(name).link);
+    leader().directory.on_close(shard(name).link, CloseReason::kBroken, now);
+  }
+  run_for(20s);
+  for (const char* name : {"s0", "s1"}) {
+    ASSERT_TRUE(server(name).is_complete());
+    admin({{"command", "declare_current"}, {"server", name}});
+  }
+  run_for(1s);
+  for (const auto& [range, run] : all_runs()) EXPECT_TRUE(run.awaits_sources());
+  EXPECT_EQ(status()["awaited_servers"], Json::array({"s0", "s1"}));
+}
+
 class JoinThatIsBehind : public Stage {
  protected:
   void SetUp() override {

@@ -1,4 +1,5 @@
 // A server's new process offers the copies that it found in its memory.
+#include "protocol/heartbeat_count.h"
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -192,12 +193,30 @@ TEST_F(Heirs, OneWithLessMemoryThanItsCopiesReservedIsNamedUntilThereIsRoom) {
   run_until([&] { return status()["servers_short_of_memory"].empty(); });
 }
 
-TEST_F(Heirs, MemoryFromAHistoryThatTheDirectoryLacksIsTurnedAwayAndHaltsNothing) {
+TEST_F(Heirs, MemoryFromAHistoryThatTheDirectoryLacksHaltsIt) {
   auto memory = memory_of("s0");
   for (Join& left : memory) left.position.index += 1000;
+  const FakeProcess& behind = leader();
+  restart("s0", memory);
+  EXPECT_EQ(shard("s0").join.shard, kNoShard);
+  EXPECT_TRUE(behind.directory.halted());
+}
+
+TEST_F(Heirs, MemoryOfAnotherPoolIsTurnedAwayAndHaltsNothing) {
+  auto memory = memory_of("s0");
+  for (Join& left : memory) left.life = LifeId{++left.position.term};
   restart("s0", memory);
   EXPECT_EQ(shard("s0").join.shard, kNoShard);
   for (const FakeProcess& process : processes) EXPECT_FALSE(process.directory.halted());
+}
+
+TEST_F(Heirs, AFinalCountThatIsTooLowShowsAnImage) {
+  auto memory = memory_of("s0");
+  report_from_all({.heartbeats = 10});
+  for (Join& left : memory) left.heartbeats = 9 | kFinalBit;
+  restart("s0", memory);
+  EXPECT_TRUE(std::ranges::none_of(
+      memory, [&](const Join& left) { return table().shards().contains(left.shard) && is_inherited(left); }));
 }
 
 }  // namespace

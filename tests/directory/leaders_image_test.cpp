@@ -135,6 +135,25 @@ TEST_F(LeadersImage, AClientThatIsFencedWhileItsRegionWaitsMakesNone) {
   EXPECT_TRUE(table().regions().empty());
 }
 
+TEST_F(LeadersImage, KeepsTheMarksThatAnAbsentShardMayHave) {
+  create("r", 64);
+  Join join = shard("s0").join;
+  join.position = of_another_history(join.position);
+  copying = false;
+  set_state("s0", FakeShard::State::kPaused);
+  for (size_t count = 0; count < Marks::kKept + 500; ++count)
+    admin({{"command", "rebalance"}, {"enabled", count % 2 == 0}});
+  ASSERT_TRUE(server("s0").members.empty());
+  deliver(leader().directory, leader().connect(Role::kServer, now), join, now);
+  expect_halt();
+}
+
+TEST_F(LeadersImage, LetsThemGoOnceNobodyIsAway) {
+  for (size_t count = 0; count < Marks::kKept + 500; ++count)
+    admin({{"command", "rebalance"}, {"enabled", count % 2 == 0}});
+  EXPECT_LT(table().marks().in_order().size(), Marks::kKept + 50);
+}
+
 TEST(KeptMarks, GoOnlyOnceAMemberHasVouchedForLaterOnes) {
   Marks marks;
   uint32_t index = 1;

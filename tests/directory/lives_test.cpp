@@ -90,6 +90,19 @@ TEST_F(Lives, AnOldServerNeitherJoinsNorHaltsAPoolThatHasBegun) {
   EXPECT_EQ(evictions(), 0);
 }
 
+TEST_F(Lives, ButItsMemoryHaltsOneThatHasNeverHadARegion) {
+  Join heir = shard("s0").join;
+  heir.retained_copies = {std::exchange(heir.shard, kNoShard)};
+  heir.inherits = true;
+  start_again({});
+  EXPECT_THAT(refusal_of(Role::kServer, heir), HasSubstr("made again")) << "it has no page";
+  heir.holds_pages = true;
+  const FakeProcess& founder = leader();
+  deliver(leader().directory, leader().connect(Role::kServer, now), heir, now);
+  run_for(100ms);
+  EXPECT_THAT(founder.directory.halted().value_or(""), HasSubstr("s0 has seen"));
+}
+
 TEST_F(Lives, ARegionsIdIsNotUsedAgainByAnotherHistory) {
   std::set<uint32_t> ids{create("first", 8).regions.at(0).id};
   const MemoryStore copy = etcd;

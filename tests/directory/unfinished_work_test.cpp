@@ -155,7 +155,7 @@ TEST(SweeperAfterAnUpgrade, EndsAMoveBeforeItCutsIt) {
   FakeNetwork network;
   LogKeys log_keys;
   LogWriter log(StoreKeys(PoolId{}), table, log_keys, {}, {}, UINT64_MAX, {});
-  directory::Term(network, table, log, {}, Instant{1h}).sweeper.cancel_growth(1);
+  directory::Term(network, table, log, {}, Instant{1h}, true).sweeper.cancel_growth(1);
   EXPECT_EQ(table.pages(), kOld.size());
   EXPECT_TRUE(table.moves().empty());
 }

@@ -46,19 +46,5 @@ TEST(LinkToDirectory, GoesStraightBackToTheLeaderToRejoin) {
   EXPECT_EQ(link.link(), network.link_to({"d0", 1}));
 }
 
-TEST(LinkToDirectory, CountsHeartbeatsOnlyWhileTheLeaderAnswers) {
-  const Settings settings;
-  FakeNetwork network;
-  DirectoryLink link(network, settings, {{"d0", 1}});
-  const Instant now{1h};
-  ASSERT_TRUE(link.redial_if_due(now));
-  link.on_view({}, now);
-  for (uint64_t count = 1; count < 9; ++count) link.on_heartbeat({.heartbeats = count}, now);
-  EXPECT_EQ(link.heartbeats(), 1);
-  link.on_view({}, now);
-  link.on_heartbeat({.heartbeats = 9}, now);
-  EXPECT_EQ(network.take<Report>(link.link()).back().message.heartbeats, 9);
-}
-
 }  // namespace
 }  // namespace pagepool

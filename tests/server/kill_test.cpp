@@ -118,6 +118,42 @@ TEST_F(Kill, MemoryShowsThatItsIdLeftForAnErrand) {
   EXPECT_EQ(shard_.stats().vintage.heartbeats, parked.heartbeats);
 }
 
+TEST_F(Kill, AtLevel7ThatMarkKeepsTheCount) {
+  format_level_ = kLevel7;
+  back_up_a_write();
+  tell(directory(), Evicted{Errand::kPark, 1});
+  start_again();
+  EXPECT_EQ(network_.take_one<Join>(directory()).heartbeats, 1 | kFinalBit);
+}
+
+TEST_F(Kill, AnErrandThatASiblingHadOnlyByJoiningLeavesNoSuchMark) {
+  const ShardConfig config{kStageSettings, {.capacity_pages = 1000}, {{"directory", 1}}, 1};
+  std::destroy_at(&shard_);
+  std::construct_at(&shard_, network_, blocks_, config);
+  back_up_a_write();
+  FakeNetwork network;
+  HeapBlocks blocks;
+  Shard sibling(network, blocks, config);
+  sibling.on_turn(now_);
+  deliver(sibling, network.link_to({"directory", 1}), Evicted{Errand::kPark, 1}, now_);
+  shard_.leave(sibling.errand(), now_);
+  start_again();
+  EXPECT_EQ(network_.take_one<Join>(directory()).heartbeats, 1);
+}
+
+TEST_F(Kill, HeartbeatsCountOnlyWhileTheLeaderAnswers) {
+  back_up_a_write();
+  const auto reported = [&] { return network_.take<Report>(directory()).back().message.heartbeats; };
+  for (int count = 1; count < 8; ++count) pass(kStageSettings.heartbeat);
+  EXPECT_EQ(reported(), 1);
+  change(kRun, pair(kSecond, kSelf, 1));
+  pass(kStageSettings.heartbeat);
+  EXPECT_EQ(reported(), 9);
+  for (int count = 0; count < 8; ++count) pass(kStageSettings.heartbeat);
+  start_again();
+  EXPECT_EQ(network_.take_one<Join>(directory()).heartbeats, 9);
+}
+
 TEST_F(Kill, AnyOtherEvictionLeavesItsCountOfHeartbeats) {
   back_up_a_write();
   change(kRun, pair(kSecond, kSelf, 1));  // A reported count rises only after an answer.

@@ -83,6 +83,15 @@ class RunningImage : public ShardStage {
   LinkId client_{};
 };
 
+TEST_F(RunningImage, LeavesIfAShardThatItHasNeverKnownNamesAFootprint) {
+  join(pair(kSelf, kSecond, 1));
+  const ShardId later{raw(kThird) + 1};
+  tell(connect(Role::kServer), PeerHello{.from = later, .to = kSelf});
+  ASSERT_NE(shard_.context(), nullptr) << "that one is only ahead of its View";
+  tell(connect(Role::kServer), PeerHello{.from = later, .to = kSelf, .heard = {1, 1}});
+  expect_to_have_left();
+}
+
 TEST_F(RunningImage, TakesNoGrantFromAPeerThatHasOneMoreFootprint) {
   join(pair(kSelf, kSecond, 1));
   read(client_, 1);

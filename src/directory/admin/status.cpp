@@ -33,12 +33,14 @@ absl::btree_map<uint32_t, uint64_t> unavailable_by_region(const Term& term) {
   return counts;
 }
 
-/// The servers that are away with a copy for which unavailable pages wait.
+/// The servers that are away, or back without the latest memory, with a copy for which unavailable pages
+/// wait.
 Json awaited_servers(const Term& term) {
   const transition::Fates fate = term.fates();
   absl::btree_set<std::string> names;
   const auto add_if_away = [&](ShardId shard) {
-    if (term.table.shards().contains(shard) && fate(shard) == transition::Fate::kAway)
+    if (term.table.shards().contains(shard) &&
+        (fate(shard) == transition::Fate::kAway || fate(shard) == transition::Fate::kOld))
       names.insert(term.table.shard(shard).server->name());
   };
   absl::btree_set<ShardId> short_of_backups;

@@ -59,8 +59,11 @@ Instant Health::run() {
     history_.observe(reports());
     throttling_.observe();
     if (health_round_.fires(now, health_round_of(term_.settings))) hold_round();
-    // Each action takes away its own ground, so this ends.
-    while (const std::optional<Action> action = judge(reports(), history_)) carry_out(*action);
+    if (watch.is_vouched(term_.table)) {
+      vouched_ = now;
+      // Each action takes away its own ground, so this ends.
+      while (const std::optional<Action> action = judge(reports(), history_)) carry_out(*action);
+    }
   }
   if (news_.fires(now, watch.tick(), watch.revision() + probe_runs_.echoes())) pass_newcomers();
   return std::min(now + period, probe_runs_.repeat());

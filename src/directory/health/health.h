@@ -54,6 +54,7 @@ class Health {
   History history_;
   Throttling throttling_{term_};
   std::string doubt_;
+  Instant vouched_ = term_.now();  ///< When Watch::is_vouched() last held.
   Instant paid_to_ = Instant::min();
   Trigger judging_;
   Trigger health_round_;

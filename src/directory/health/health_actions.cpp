@@ -114,6 +114,8 @@ void Health::put(const ServerEntry& server, HealthRecord health) {
 std::string Health::alert() const {
   if (history_.cut_off_since && term_.now() - *history_.cut_off_since > term_.watch.long_silence())
     return "the directory hears fewer than half of the servers";
+  if (term_.watch.since(vouched_) > term_.watch.long_silence())
+    return "the directory hears too few servers to be sure that its etcd has not gone back";
   return term_.now() < history_.doubted_until ? doubt_ : std::string();
 }
 

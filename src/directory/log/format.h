@@ -35,6 +35,7 @@ struct Head {
   uint64_t logged_bytes = 0;  ///< Since the snapshot's index.
   uint32_t level = 1;         ///< The pool's format level. Release 0.1.0 recorded none.
   KeyHistory keys;            ///< Level 7.
+  bool is_unvouched = false;  ///< Level 7. Too few servers have shown that etcd has lost no history.
 };
 
 /// One commit of the log, or one chunk of a snapshot.

@@ -14,6 +14,9 @@ constexpr int kRetries = 60;
 /// A head that has not changed for this many times Settings::takeover is not just waiting for a takeover, or
 /// for etcd's election.
 constexpr int kTakeoversToStandStill = 3;
+/// Enough for etcd's election, but not for another leader to evict half of the servers, and etcd to be
+/// restored after that.
+constexpr int kTakeoversWithoutGap = 6;
 
 }  // namespace
 
@@ -108,6 +111,7 @@ void ReplicatedLog::on_read(const StoreAnswer& answer, Instant now) {
   if (known_.term != table_.position().term) seekers_.on_new_leader(now);
   known_ = table_.position();
   leader_name_ = reader_.head().leader;
+  if (watched_head_ != reader_.stored_head() && caught_up_) leader_seen_ = *caught_up_;
   caught_up_ = now;
   consider_takeover(now);
 }
@@ -136,10 +140,12 @@ void ReplicatedLog::consider_takeover(Instant now) {
   }
   head.leader = name_;
   own_term_ = terms_() | 1U;
+  began_vouched_ = !head.is_unvouched && now < leader_seen_ + kTakeoversWithoutGap * settings_.takeover;
   writer_.emplace(keys_, table_, reader_.log_keys(), std::move(head), watched_head_,
                   settings_.snapshot_log_bytes, levels_);
   writer_->record(BeginTerm{{own_term_, table_.position().index}});
   writer_->raise_level(watched_head_ ? levels_.oldest : levels_.newest);
+  writer_->set_vouched(began_vouched_);
 }
 
 bool ReplicatedLog::has_withdrawn_key() {
@@ -181,7 +187,7 @@ void ReplicatedLog::on_commit(const StoreAnswer& answer, Instant now) {
   if (log.completes_snapshot()) ++counters_.snapshots;
   log.finish();
   known_ = log.head().position;
-  caught_up_ = commit_begun_;
+  caught_up_ = leader_seen_ = commit_begun_;
   if (log.committed() == 1) {
     ++counters_.terms;
     leader_name_ = name_;

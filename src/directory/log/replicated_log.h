@@ -28,6 +28,9 @@ class ReplicatedLog {
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] bool is_current(Instant now) const;
   [[nodiscard]] const std::string& leader_name() const { return leader_name_; }
+  /// This term goes on from a leader whose history was vouched for, and that this process saw at work too
+  /// lately for etcd to have been put back since.
+  [[nodiscard]] bool began_vouched() const { return began_vouched_; }
   [[nodiscard]] const DirectoryCounters& counters() const { return counters_; }
 
   void set_keys(OwnKeys keys) { own_keys_ = std::move(keys); }
@@ -76,6 +79,8 @@ class ReplicatedLog {
   std::optional<std::string> watched_head_;
   Instant watched_since_{};
   std::optional<Instant> caught_up_;
+  Instant leader_seen_ = Instant::min();  ///< When this process last saw a commit as it was made.
+  bool began_vouched_ = false;
   bool ambitious_ = true;
   Instant outdated_seen_ =
       Instant::min();  ///< The last sign that the pool runs, should its level be too old.

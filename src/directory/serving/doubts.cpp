@@ -3,22 +3,17 @@
 #include <absl/container/btree_set.h>
 #include <fmt/core.h>
 
-#include "protocol/heartbeat_count.h"
+#include "directory/serving/freshness.h"
 
 namespace pagepool::directory {
 
 using transition::Fate;
 
-// Only the last id of a memory can have been at work when an image was taken. The earlier ones were judged
-// when it was admitted.
-bool may_be_old(const ShardRecord& former, const Join& join, const Term& term) {
-  // A running process that has gone back with its machine has fewer heartbeats than the leader has heard.
-  if (former.process == join.process && former.member.id == join.predecessor)
-    return join.machine.has_gone_back || join.heartbeats < former.heartbeats;
-  const bool is_last = join.predecessor == kNoShard && former.member.id == join.retained_copies.back();
-  // The setting says only that no hypervisor hides.
-  if (is_last && term.settings.bare_metal && !join.machine.may_be_virtual) return false;
-  return is_last ? join.heartbeats != kFinalCount : former.may_be_old;
+void note_freshness(ShardRecord& former, const Join& join, const Term& term) {
+  const Freshness freshness = judge_memory(former, join, term.settings.bare_metal);
+  if (freshness == Freshness::kAsBefore) return;
+  former.is_old = former.is_old || (freshness == Freshness::kOld && term.format_level() >= kLevel7);
+  former.may_be_old = former.is_old || freshness != Freshness::kCurrent;
 }
 
 bool is_behind(const Term& term, const ShardEntry& member, const Join& join) {

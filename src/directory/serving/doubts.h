@@ -6,8 +6,8 @@
 
 namespace pagepool::directory {
 
-/// ShardRecord::may_be_old of `former`, whose copies the joining shard has.
-[[nodiscard]] bool may_be_old(const ShardRecord& former, const Join& join, const Term& term);
+/// Sets `may_be_old` and `is_old` of `former`, whose copies the joining shard has.
+void note_freshness(ShardRecord& former, const Join& join, const Term& term);
 /// Whether the Join has fewer heartbeats than a leader has heard from that member. Then it has been
 /// overtaken, or is from an old image of its machine.
 [[nodiscard]] bool is_behind(const Term& term, const ShardEntry& member, const Join& join);

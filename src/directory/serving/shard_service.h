@@ -8,6 +8,8 @@
 
 namespace pagepool::directory {
 
+/// For a Join whose position the table lacks. If not, it shows that etcd has lost history.
+[[nodiscard]] bool is_of_another_pool(const Table& table, const Join& join);
 /// Whether no leader would have this server, so that its search for one says nothing of the present one.
 [[nodiscard]] bool is_shut_out(const Table& table, const Join& join);
 

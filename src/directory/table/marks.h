@@ -10,7 +10,7 @@ namespace pagepool {
 /// reaches the same indexes by other changes. Only the marks tell the two histories apart.
 class Marks {
  public:
-  /// How many stay behind the last that a member has vouched for.
+  /// How many stay behind Mark::vouched.
   static constexpr size_t kKept = 1024;
   static constexpr size_t kMost = 65536;
 

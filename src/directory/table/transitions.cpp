@@ -75,7 +75,10 @@ bool is_lost(const Lineage& lineage, const Fates& fate) {
 std::vector<ShardId> sources_of(const Placement& run, const Fates& fate) {
   const Lineage& lineage = run.lineage;
   std::vector<ShardId> sources{lineage.survivor};
-  const auto is_doubted = [&](ShardId shard) { return fate(shard) == Fate::kDoubted; };
+  const auto is_old = [&](ShardId shard) { return fate(shard) == Fate::kOld; };
+  const auto is_doubted = [&](ShardId shard) { return fate(shard) == Fate::kDoubted || is_old(shard); };
+  // They may lack the same write.
+  if (is_old(lineage.survivor) && std::ranges::any_of(stand_ins(lineage), is_old)) return {};
   if (fate(lineage.survivor) == Fate::kInherited || is_doubted(lineage.survivor)) {
     std::ranges::copy(lineage.survivor_successors, std::back_inserter(sources));
     // Each of its writes has one other copy, which alone can show that an image lacks it.

@@ -14,6 +14,7 @@ enum class Fate : uint8_t {
   kAway,       ///< Evicted, and its copies are out of reach.
   kInherited,  ///< Evicted, and its successor is a member.
   kDoubted,    ///< The same, but its memory may be an old image of its machine.
+  kOld,        ///< The same, and it is known to be one. It can only be compared with other copies.
   kDead,
 };
 

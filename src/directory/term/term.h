@@ -16,7 +16,8 @@ class Term {
   Settings settings_;  ///< First, since the public members refer to it.
 
  public:
-  Term(Network& network, const Table& log_table, LogWriter& log, const Settings& from_file, Instant now);
+  Term(Network& network, const Table& log_table, LogWriter& log, const Settings& from_file, Instant now,
+       bool is_vouched);
 
   const Settings& settings = settings_;  ///< The pool-wide ones are the table's, once it keeps them.
   const Table& table;

@@ -19,8 +19,8 @@ constexpr int kBetweenCalls = 4;
 
 }  // namespace
 
-Watch::Watch(const Table& table, const Settings& settings, Instant now)
-    : settings_(settings), now_(now), began_(now), fresh_start_(now) {
+Watch::Watch(const Table& table, const Settings& settings, Instant now, bool is_vouched)
+    : settings_(settings), now_(now), began_(now), fresh_start_(now), began_vouched_(is_vouched) {
   for (const auto& [id, shard] : table.shards()) {
     if (!shard.evicted()) contacts_[id] = {.heard = now, .probed = shard.server->usage.copies > 0};
   }
@@ -40,6 +40,9 @@ void Watch::on_admission(ShardId shard) {
 void Watch::on_join(ShardId shard, LinkId link, bool proven) {
   Contact& contact = contacts_.at(shard);
   if (!contact.seen) --unseen_;
+  const bool follows_the_lead = began_vouched_ && !contact.seen && now_ - began_ <= long_silence();
+  contact.linked = follows_the_lead ? began_ : now_;
+  last_linked_ = std::max(last_linked_, contact.linked);
   contact.link = link;
   if (++contact.idle_joins < kJoinsInVain) contact.heard = now_;
   contact.seen = true;
@@ -210,6 +213,30 @@ bool Watch::have_followed_runs(const Table& table, uint64_t index) const {
     const auto& [id, shard] = listed;
     return shard.evicted() || has_lost_touch(id) || contact(id).followed >= std::min(index, shard.changed_at);
   });
+}
+
+// A member that was left behind has had to join again. Then any member whose link has lasted would know of
+// its eviction, unless that came before the link did. So it is back to there that most must have been heard.
+bool Watch::is_vouched(const Table& table) const {
+  Instant from = last_linked_;
+  for (const auto& [id, contact] : contacts_) {
+    if (contact.heard >= last_linked_) from = std::min(from, contact.linked);
+  }
+  const auto has_vouched = [&](const ShardEntry* shard) {
+    const Contact& its = contact(shard->id());
+    return (its.seen || began_vouched_) && its.heard >= from;
+  };
+  std::vector<std::string_view> vouching;
+  std::vector<std::string_view> missed;
+  for (const auto& [id, server] : table.servers()) {
+    // One that holds nothing may have come since, and would vouch for anything.
+    if (server.members.empty() || (server.usage.copies == 0 && server.evicted.empty())) continue;
+    (std::ranges::any_of(server.members, has_vouched) ? vouching : missed).push_back(server.zone());
+  }
+  // A write takes two servers, and two zones where there are two, so one alone has gone on with nobody.
+  if (missed.size() <= 1 || vouching.size() > missed.size()) return true;
+  const auto is_that_zone = [&](std::string_view zone) { return zone == missed.front(); };
+  return std::ranges::all_of(missed, is_that_zone) && !std::ranges::all_of(vouching, is_that_zone);
 }
 
 const Contact* Watch::last_to_vouch() const {

@@ -21,6 +21,8 @@ struct RetiredWriters {
 struct Contact {
   LinkId link{};
   Instant heard{};
+  /// No leader of a history that this one has lost can have evicted it since.
+  Instant linked = kNever;
   bool seen = false;    ///< It has joined in this term.
   bool proven = false;  ///< It has shown that it knows its id, so it will answer for copies that it is given.
   bool probed = false;  ///< Pages have gone to it and come back, or it held copies when this term began.
@@ -63,7 +65,8 @@ using Accusers = absl::btree_map<ShardId, Instant>;
 /// starts afresh.
 class Watch {
  public:
-  Watch(const Table& table, const Settings& settings, Instant now);
+  /// `is_vouched` if the last leader's history was, and this one has taken it over without a gap.
+  Watch(const Table& table, const Settings& settings, Instant now, bool is_vouched);
 
   /// Takes the time of each event. After a gap the silence may be our own, so it restarts all timers.
   void observe(Instant now);
@@ -108,6 +111,9 @@ class Watch {
   [[nodiscard]] size_t servers_missed(const Table& table) const;
   /// Whether every member has acted on the changes to its runs up to `index`, or has lost touch.
   [[nodiscard]] bool have_followed_runs(const Table& table, uint64_t index) const;
+  /// Whether enough servers have been heard to show that etcd has lost no eviction, and so that a member
+  /// which this table calls in sync was not left behind. docs/internals/protocol/identity.md.
+  [[nodiscard]] bool is_vouched(const Table& table) const;
   /// The member that has vouched for the least, or null if there is none.
   [[nodiscard]] const Contact* last_to_vouch() const;
   [[nodiscard]] bool is_probed(const ServerEntry& server) const;
@@ -160,6 +166,8 @@ class Watch {
   Instant now_;
   Instant began_;
   Instant fresh_start_;
+  bool began_vouched_;
+  Instant last_linked_ = Instant::min();
   Instant waited_ = Instant::min();
   uint64_t revision_ = 1;
   size_t unseen_ = 0;

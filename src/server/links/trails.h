@@ -51,7 +51,7 @@ class Trails {
   /// The same for the unconfirmed() of a hello.
   [[nodiscard]] bool follow(ShardId peer, std::span<const Stretch> trail);
 
-  /// The directory has shown it.
+  /// Something other than a trail has shown it.
   void go_back() { has_gone_back_ = true; }
   [[nodiscard]] bool has_gone_back() const { return has_gone_back_; }
 
