@@ -93,6 +93,8 @@ struct Pong {
   uint64_t applied = 0;   ///< The index of the sender's latest View.
   Footprint heard;        ///< As in PeerHello.
   uint64_t anchored = 0;  ///< The Ping's `applied`.
+  /// Level 7. The shards of the sender's server that have stopped, and for which its word does not stand.
+  std::vector<ShardId> hung;
 };
 
 struct ClientConfirmation {

@@ -129,7 +129,7 @@ bool Membership::from_caller(LinkId link, ShardId from, const Frame& frame) {
             !callers_.keeps_order(link, from, ping.print, ping.follows))
           return;
         backup_.on_finished(from, ping.finished_below);
-        callers_.on_ping(link, from, ping);
+        callers_.on_ping(link, from, ping, partners_.hung_siblings());
       },
       [&](Confirmations& news) {
         for (ClientConfirmation& item : news.clients)
@@ -152,7 +152,7 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
   if (partners_.carries_heartbeats(from, link)) {
     return dispatch<Pong>(frame, [&](const Pong& pong) {
       if (!context_.trails.confirm(from, pong.heard)) return;
-      partners_.on_heartbeat_answered(pong);
+      partners_.on_heartbeat_answered(from, pong);
       stalls_.on_heartbeat_answered(from, pong.asked);
     });
   }

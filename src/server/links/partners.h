@@ -21,7 +21,9 @@ namespace pagepool {
 /// transfers while there are any.
 ///
 /// In a large pool a Ping on each link at each heartbeat would be most of a server's packets. There the links
-/// *rest*, and take turns, for as long as some shard of this server keeps hearing the partner's server.
+/// *rest*: each gets a Ping only now and then, and a partner counts as heard when its server is. One shard
+/// asks for its whole server, and the answer names the other server's hung shards, which must speak for
+/// themselves. A link that owes the answer to a Ping gets no further heartbeat, so lateness sends no packet.
 class Partners {
  public:
   struct Hooks {
@@ -101,9 +103,7 @@ class Partners {
   [[nodiscard]] bool carries_heartbeats(ShardId shard, LinkId link) const {
     return partners_.at(shard)->heartbeat.link == link;
   }
-  void on_heartbeat_answered(const Pong& pong) {
-    if (is_plausible(pong.asked)) queue_.on_round_trip(context_.now - std::min(pong.asked, context_.now));
-  }
+  void on_heartbeat_answered(ShardId shard, const Pong& pong);
   void on_pong(ShardId shard, const Pong& pong);
   void on_close(LinkId link);
   /// The next turns ping everybody. Links to `named` are kept up, and others are closed once they fall idle.
@@ -112,6 +112,8 @@ class Partners {
   void drop_evicted();
 
   [[nodiscard]] std::vector<ShardId> suspects() const;
+  /// As of the last heartbeat, for Pong::hung.
+  [[nodiscard]] const std::vector<ShardId>& hung_siblings() const { return hung_siblings_; }
   /// Whether all heartbeats since the last call have waited in a queue.
   [[nodiscard]] bool take_queued();
   /// True once after the suspects have grown.
@@ -123,7 +125,8 @@ class Partners {
     LinkId link = kNoLink;
     Instant dialled{};
     Instant heard{};
-    uint32_t missed = 0;  ///< Heartbeats since then, from the first that sent it a Ping.
+    uint32_t missed = 0;     ///< Heartbeats since then, from the first Ping or write that it was sent.
+    bool is_pinged = false;  ///< Since then.
   };
 
   struct Partner {
@@ -131,13 +134,14 @@ class Partners {
     Line heartbeat;
     LinkId bulk = kNoLink;
     Instant heard{};  ///< On any link.
-    std::shared_ptr<Siblings::LastWord> server_heard;
-    std::shared_ptr<Siblings::LastWord> server_asked;
+    std::shared_ptr<Siblings::OtherServer> server;
     Instant pinged{};
     Instant grant_used = Instant::min();
     Instant needed{};
     uint32_t missed_heartbeats = 0;
-    uint32_t breaks = 0;  ///< Of the link for writes, since that was last heard.
+    uint32_t breaks = 0;         ///< Of the link for writes, since that was last heard.
+    int64_t confirmed = 0;       ///< What that link has brought since the last heartbeat, but for Pongs.
+    bool is_named_hung = false;  ///< By its server, since it was last heard itself.
     bool suspected = false;
     bool full = false;
     bool grant_wanted = false;
@@ -163,13 +167,19 @@ class Partners {
     Instant deadline{};
   };
   [[nodiscard]] bool do_links_rest() const;
+  void look_for_hung_shards();
+  void hear_through_server(Partner& partner);
   [[nodiscard]] Beat plan_beat(ShardId shard, Partner& partner) const;
+  [[nodiscard]] bool claim_question(const Partner& partner) const;
+  void on_server_answered(const Partner& partner, const Pong& pong);
   void mend_links(ShardId shard, Partner& partner, Beat& beat);
   void send_some_beats();
   [[nodiscard]] bool is_stuck(const Line& line, Instant since) const;
   /// Its link for writes does not work, whatever the others do.
   [[nodiscard]] bool is_cut(const Partner& partner) const;
   void suspect(Partner& partner);
+  void on_named_hung(const std::vector<ShardId>& shards);
+  void on_sign_of_life(Partner& partner);
   template <typename Test>
   void drop_if(Test test);
 
@@ -179,6 +189,7 @@ class Partners {
   absl::btree_map<ShardId, std::unique_ptr<Partner>> partners_;
   absl::btree_map<LinkId, ShardId> links_;
   std::deque<UnsentBeat> unsent_beats_;
+  std::vector<ShardId> hung_siblings_;
   Instant next_heartbeat_{};
   QueueGauge queue_;
   uint64_t pings_ = 0;

@@ -36,9 +36,22 @@ class Siblings {
     return posted_.load(std::memory_order_relaxed) == read ? nullptr : latest(read);
   }
 
-  /// When any of them last heard any shard of another server's process.
-  using LastWord = std::atomic<Instant>;
-  [[nodiscard]] std::shared_ptr<LastWord> last_word_of(uint64_t process);
+  /// When any of them last dealt with any shard of another server's process.
+  struct OtherServer {
+    std::atomic<Instant> heard = Instant::min();
+    std::atomic<Instant> asked = Instant::min();     ///< With a Ping for the whole server.
+    std::atomic<Instant> answered = Instant::min();  ///< With a Pong, which names its hung shards.
+  };
+  [[nodiscard]] std::shared_ptr<OtherServer> other_server(uint64_t process);
+
+  /// Notes a heartbeat of `shard`, and returns the siblings that have had none since `time`.
+  [[nodiscard]] std::vector<ShardId> beat(ShardId shard, Instant now, Instant time);
+  /// It has been evicted, and is no longer missed.
+  void forget(ShardId shard);
+  /// Another server has named these shards of its own as hung.
+  void on_named_hung(const std::vector<ShardId>& shards, Instant now);
+  /// Forgets those that were last named before `time`, and returns the others in order.
+  [[nodiscard]] std::vector<ShardId> named_hung_since(Instant time);
 
   /// How often one of them has found that their machine has resumed an old image.
   [[nodiscard]] uint32_t resumptions() const { return resumptions_.load(std::memory_order_relaxed); }
@@ -53,7 +66,9 @@ class Siblings {
   Instant spoke_ = Instant::min();
   std::vector<std::pair<SiblingLine, Instant>> lines_;
   std::shared_ptr<const Bulletin> bulletin_;
-  std::map<uint64_t, std::weak_ptr<LastWord>> last_words_;
+  std::map<uint64_t, std::weak_ptr<OtherServer>> other_servers_;
+  std::map<ShardId, Instant> beats_;
+  std::map<ShardId, Instant> named_hung_;
   alignas(64) std::atomic<uint64_t> posted_ = 0;  ///< Every message that a shard handles reads it.
   std::atomic<uint32_t> resumptions_ = 0;         ///< Likewise.
 };
