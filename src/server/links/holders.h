@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -20,9 +21,9 @@ class Holders {
   /// Makes the client a holder, unless the run is moving or has been revoked ahead of its move.
   [[nodiscard]] bool grant(const RangeMap<Placement>::Entry& run, const Session& session);
 
-  /// Tells the holders to drop their mappings of `range`, which is about to move, one each `interval`. In a
-  /// drain it also covers the runs that will move next, up to Settings::move_range_pages in all, and their
-  /// moves then wait for this revocation.
+  /// Tells the holders to drop their mappings of `range`, which is about to move, one each `interval`, and no
+  /// faster than they answer. In a drain it also covers the runs that will move next, up to
+  /// Settings::move_range_pages in all, and their moves then wait for this revocation.
   [[nodiscard]] RevocationId revoke(Range range, Duration interval);
   /// Whether every holder has acknowledged, lost its session, or been barred. Earlier revocations count,
   /// because their holders may have been left out of this one.
@@ -47,6 +48,11 @@ class Holders {
     Revoke message;
     std::vector<LinkId> unsent;
     Duration interval{};
+    Duration gap{};  ///< How long an answer is waited for before the next holder is told.
+  };
+  struct Unanswered {
+    LinkId link{};
+    Instant awaited_until{};
   };
   struct Revocation {
     absl::btree_set<LinkId> awaited;
@@ -67,6 +73,7 @@ class Holders {
   absl::btree_map<PageKey, absl::btree_set<LinkId>> by_extent_;
   absl::btree_map<RevocationId, Revocation> revocations_;
   std::deque<Broadcast> broadcasts_;
+  std::array<Unanswered, 2> unanswered_{};
   RangeMap<bool> revoked_ahead_;  ///< Granted to nobody until the drain ends or pauses.
   std::deque<Mapping> news_;      ///< The last few announcements.
   uint64_t announced_ = 0;
