@@ -100,6 +100,23 @@ TEST_F(Sickness, ThoseWhoWatchAServerProbeItInTurn) {
   EXPECT_GE(trains, 3 * clients.size());
 }
 
+TEST_F(Sickness, ATrainOfProbesGoesToAFewShardsInTurn) {
+  begin(3);
+  add_server("new", {.capacity_pages = 2048, .shards = 8});
+  health_rounds(2);
+  std::set<ShardId> probed;
+  for (const Instant end = now + health_round_of(settings) / 2; now < end; step()) {
+    for (const FakeClient& client : clients) {
+      for (const auto& [probe, payload] : leader().network.take<ProbeRequest>(client.link)) {
+        if (name_of(probe.shards.at(0)) != "new") continue;
+        EXPECT_LE(probe.shards.size(), 2);
+        probed.insert(probe.shards.begin(), probe.shards.end());
+      }
+    }
+  }
+  EXPECT_EQ(probed.size(), 8);
+}
+
 TEST_F(Sickness, ANewServerGetsNoPagesUntilAClientHasReachedEachShard) {
   begin(3);
   tell_all_clients(&FakeClient::unreachable, {"new"});

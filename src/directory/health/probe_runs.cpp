@@ -79,15 +79,7 @@ Instant ProbeRuns::repeat() {
   next_train_ = kNever;
   for (auto& [server, probe_run] : probe_runs_) {
     if (now >= probe_run.next_train) {
-      // A train goes to a few shards in turn, or it would fill the port that it is to test.
-      const size_t train = probe_run.trains++;
-      const size_t count = probe_run.shards.size();
-      const size_t some = (count + kTrainsInHealthRound - 2) / (kTrainsInHealthRound - 1);
-      ProbeRequest request{.probes = probe_run.probes};
-      for (size_t next = 0; next < some; ++next)
-        request.shards.push_back(probe_run.shards[(train / probe_run.links.size() * some + next) % count]);
-      if (const LinkId link = probe_run.links[train % probe_run.links.size()]; is_linked(link))
-        term_.outbox.send(link, request);
+      send_train(probe_run);
       const Duration gap =
           health_round_of(term_.settings) / kTrainsInHealthRound / std::ssize(probe_run.links);
       probe_run.next_train = std::max(probe_run.next_train + gap, now + gap / 2);
@@ -95,6 +87,19 @@ Instant ProbeRuns::repeat() {
     next_train_ = std::min(next_train_, probe_run.next_train);
   }
   return next_train_;
+}
+
+// A train goes to a few shards in turn, or it would fill the port that it is to test. Each prober covers all
+// with a train to spare, and the probers begin at different shards, so that together they do so much sooner.
+void ProbeRuns::send_train(ProbeRun& probe_run) {
+  const size_t prober = probe_run.trains % probe_run.links.size();
+  const size_t turn = probe_run.trains++ / probe_run.links.size() + prober;
+  const size_t count = probe_run.shards.size();
+  const size_t some = (count + kTrainsInHealthRound - 2) / (kTrainsInHealthRound - 1);
+  ProbeRequest request{.probes = probe_run.probes};
+  for (size_t next = 0; next < some; ++next)
+    request.shards.push_back(probe_run.shards[(turn * some + next) % count]);
+  if (is_linked(probe_run.links[prober])) term_.outbox.send(probe_run.links[prober], request);
 }
 
 void ProbeRuns::ask(LinkId link, const ProbeRun& probe_run) {

@@ -56,6 +56,7 @@ class ProbeRuns {
 
   [[nodiscard]] std::vector<const ServerEntry*> choose_servers(const ServerEntry& probed);
   void ask_lapsed(LinkId link);
+  void send_train(ProbeRun& probe_run);
   void ask(LinkId link, const ProbeRun& probe_run);
   [[nodiscard]] bool is_linked(LinkId link) const { return term_.outbox.peer(link) != nullptr; }
 
