@@ -297,10 +297,11 @@ Instant Agent::on_turn(Instant now) {
   network_.send_packs();
   const Instant connection = std::min(begun, connection_.end_turn(false, now));
   const Instant tunnel = tunnel_.on_turn(now);
-  if (std::exchange(links_closed_, routes_.shards.closed()) != routes_.shards.closed())
-    relay_.on_links_changed();
+  // The attempts that end with a link make room for others.
+  const bool links_changed = std::exchange(links_closed_, routes_.shards.closed()) != routes_.shards.closed();
+  if (links_changed) relay_.on_links_changed();
   if (std::exchange(route_watcher_.have_changed, false)) relay_.on_routes_changed();
-  return connection_.lease().state() == Lease::State::kExpired
+  return links_changed || connection_.lease().state() == Lease::State::kExpired
              ? now
              : std::min({leases, relay, connection, tunnel});
 }

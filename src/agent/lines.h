@@ -10,9 +10,9 @@
 
 namespace pagepool::agent {
 
-/// The attempts that wait for room on each link to a shard. Guests take turns, so one with many attempts does
-/// not delay one with few, and each guest's keep their order, but for one that repeats an attempt which ran
-/// out of time.
+/// The attempts that wait for room on each link to a shard, or at a server. Guests take turns, so one with
+/// many attempts does not delay one with few, and each guest's keep their order, but for one that repeats an
+/// attempt which ran out of time.
 class Lines {
  public:
   struct Attempt {
@@ -27,7 +27,10 @@ class Lines {
 
   /// Returns the turn that the attempt has been given, which is never zero.
   [[nodiscard]] uint64_t add(LinkId link, const Access& access, Bytes payload, Instant now);
-  /// The link must have a line.
+  // The link must have a line.
+  [[nodiscard]] uint64_t first_tag(LinkId link) const {
+    return lines_.at(link).attempts.begin()->first.second;
+  }
   [[nodiscard]] Attempt take_first(LinkId link);
   Attempt remove(LinkId link, uint64_t turn, uint64_t tag);
   /// An attempt has run out of time, with that turn or zero if it had been sent. The guest's next attempt for

@@ -20,9 +20,9 @@ namespace pagepool::agent {
 /// Sends each of a guest's attempts to the right shard, once, and passes the answer back.
 ///
 /// It never tries a write again. The guest does, so its order of writes and its doubts outlive the agent.
-/// An attempt may wait in line for the machine's allowance, but with the epoch and the lease that it was
-/// given on arrival, as it would in a socket. So no write is given a page's epoch after its guest has
-/// confirmed it.
+/// An attempt may wait in line for its link's allowance or its servers' windows, but with the epoch and the
+/// lease that it was given on arrival, as it would in a socket. So no write is given a page's epoch after its
+/// guest has confirmed it.
 class Relay {
  public:
   Relay(const Settings& settings, Routes routes, Guests& guests, GuestLeases& leases)
@@ -50,6 +50,11 @@ class Relay {
   /// An attempt that is at a shard, in line for one, or to be served by another.
   struct Passage {
     [[nodiscard]] bool shares() const { return kind.link != kNoLink; }
+    void for_each_window(auto visit) const {
+      for (ServerWindow* window : windows) {
+        if (window != nullptr) visit(*window);
+      }
+    }
 
     uint64_t tag = 0;  ///< The agent's. Zero in a free slot.
     uint64_t guest_tag = 0;
@@ -67,15 +72,15 @@ class Relay {
     bool holds_back = false;  ///< It has been sent, and like reads wait for it to end.
     SharedReads::Kind kind{};
     LinkId line{};  ///< Its link, or what stands for a server whose window it waits for.
-    std::array<ServerWindow*, 2> crosses{};  ///< Once it has been sent.
+    std::array<ServerWindow*, 2> windows{};  ///< Of its two servers, once it has been sent.
   };
   using Passages = Slots<Passage, uint64_t{1} << 24U>;
 
   /// The line that it must join, or none. It need not queue again for the one that it has just `left`.
   [[nodiscard]] LinkId line_for(const ShardLink& link, ShardId backup, bool writes, Instant now,
-                                LinkId left = kNoLink);
-  [[nodiscard]] bool may_leave(LinkId line, Instant now) const;
-  void leave_windows(Passage& passage, bool is_answered, Instant now);
+                                LinkId left = kNoLink) const;
+  /// `now` if its first attempt may leave. Otherwise when to look again, unless an attempt ends first.
+  [[nodiscard]] Instant moves_at(LinkId line, Instant now) const;
   void line_up(LinkId line, const Access& access, Bytes payload, Instant now);
   void on_left_line(Passage& passage);
   /// Sends like reads that were held back, or puts them in line.
@@ -112,8 +117,6 @@ class Relay {
   std::optional<SharedCache::User> cache_;
   Passages passages_;
   Lines lines_;
-  absl::btree_map<LinkId, ServerWindow*> windows_;  ///< By the names of their lines.
-  Instant now_{};
   SharedReads shared_;
   absl::btree_set<LinkId> waiting_guests_;
   // The first and the last of a streak of redirections that have led nowhere.

@@ -297,13 +297,13 @@ TEST_F(Relaying, PresencesGoInOneListAndEachJobsWaitsInOneSum) {
     tell(guest, presence);
   }
   pass(settings.host_lease / 5);
-  EXPECT_EQ(codec::encode(network.take_one<GuestsPresent>(directory())),
-            codec::encode(GuestsPresent{{{2, said[1].second.stamp}, {4, said[3].second.stamp}}}));
+  EXPECT_EQ(
+      codec::encode(network.take_one<GuestsPresent>(directory())),
+      codec::encode(GuestsPresent{{{2, said[1].second.stamp}, {4, said[3].second.stamp}, {5, {}, true}}}));
   const auto carried = network.take<Carried>(directory());
-  ASSERT_EQ(carried.size(), 3);
+  ASSERT_EQ(carried.size(), 2);
   EXPECT_EQ(carried[0].payload, framed(network.pool(), Presence{false, {3, 3}}));
   EXPECT_EQ(carried[1].payload, framed(network.pool(), said[2].second));
-  EXPECT_EQ(carried[2].payload, framed(network.pool(), said[4].second));
 
   // Nothing answers a list, and yet only a flood ends a guest's link.
   for (int round = 0; round < 200; ++round) {

@@ -77,6 +77,24 @@ TEST_F(AttestedRead, OneThatIsLostIsSentStraightAndThatWayIsAvoidedForAWhile) {
   EXPECT_TRUE(reads_by(kB));
 }
 
+TEST_F(AttestedRead, AfterABackupHasProvedOnlyLateTheNextIsNotSentAgainUntilItMustBeLost) {
+  read.timeout = 5s;
+  submit(read);
+  EXPECT_EQ(access_at(kB).primary, kA);
+  pass(25ms, false);
+  answer(kA, access_at(kA), Verdict::kDone);
+  ASSERT_EQ(outcome(read), "ok");
+  answer_renewals(kA);
+  hear_renewals(true, ClockId{1}, ClockId{2});
+  submit(read);
+  EXPECT_EQ(access_at(kB).primary, kA);
+  pass(settings.grace() - 1ms, false);
+  EXPECT_TRUE(network.take<Access>(link(kA)).empty());
+  pass(1ms, false);
+  answer(kA, access_at(kA), Verdict::kDone);
+  EXPECT_EQ(outcome(read), "ok");
+}
+
 TEST_F(AttestedRead, OneThatTheBackupBouncesIsSentStraightAtOnce) {
   submit(read);
   const Access bounced = access_at(kB);

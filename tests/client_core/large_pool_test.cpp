@@ -1,4 +1,4 @@
-// A client of a pool with so many shards that its unused links rest.
+// A client of a pool with so many shards that its links rest.
 #include "protocol/packed_layout.h"
 #include "tests/client_core/client_story.h"
 
@@ -54,14 +54,18 @@ TEST_F(ManyShards, AnUnusedLinkIsRenewedSeldomButInTime) {
   EXPECT_LE(longest_gap, settings.host_lease / 5);
 }
 
-TEST_F(ManyShards, ALinkThatIsUsedIsRenewedAsOftenAsInASmallPool) {
-  for (int round = 0; round < 20; ++round) {
+TEST_F(ManyShards, ALinkThatIsUsedIsRenewedAsSeldomAndAsSafely) {
+  for (int round = 0; round < 100; ++round) {
     Request request = Request::read(region, 0, buffer);
     submit(request);
-    answer(kA, access_at(kA), Verdict::kDone);
+    const Access access = access_at(kA);
+    EXPECT_GT(access.lease_end - (now + kShardsAhead), settings.link_timeout);
+    answer(kA, access, Verdict::kDone);
     live(settings.host_lease / 5);
-    EXPECT_EQ(renewals[kA], round + 1);
   }
+  EXPECT_NEAR(renewals[kA], 33, 1);
+  EXPECT_GT(least_left, settings.link_timeout);
+  EXPECT_LE(longest_gap, settings.host_lease / 5);
 }
 
 TEST_F(ManyShards, APackedLayoutLeadsToThePage) {

@@ -29,7 +29,7 @@ class AttemptSender {
     access.clock = network_.clock_id(now);
     const LinkAllowance::Ticket ticket = link.allowance.on_sending(access);
     attested_.send(link, backup, access, payload, now);
-    shards_.on_access_sent(link, now);
+    link.told_time = now;
     if (is_write(access.operation)) shards_.on_write_sent(link, now);
     return ticket;
   }

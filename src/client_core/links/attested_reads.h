@@ -36,12 +36,14 @@ class AttestedReads {
   struct Read {
     Access access;
     Route route;
-    Instant overdue{};
+    Instant late{};
+    Instant lost{};
   };
 
   [[nodiscard]] bool is_worth_attesting(const Access& access, const ShardLink& primary,
                                         const ShardLink& backup, Instant now) const;
   void put(LinkId link, const Access& access, Bytes payload);
+  [[nodiscard]] bool doubt(ServerLinks& backup, Instant now);
   void sweep(Instant now);
 
   Network& network_;
@@ -50,6 +52,7 @@ class AttestedReads {
   absl::btree_map<uint64_t, Read> reads_;    ///< By tag.
   absl::btree_map<Route, Instant> avoided_;  ///< Until when, since a read did not come back that way.
   Instant sweep_at_ = kNever;
+  Instant next_doubt_ = Instant::min();
   uint64_t links_closed_ = 0;
 };
 

@@ -31,6 +31,7 @@ ProbeTrain::Echo ShardLinks::on_echo(ShardLink& link, const Probe& probe, Bytes 
 void ShardLinks::on_heard(ShardLink& link, Instant now) {
   excuse_own_pause(now);
   link.heard_since_look = true;
+  link.server->is_doubted = false;
   link.gauge.on_heard(now, stall_of(settings_));
   if (!link.question && !link.train.is_under_way()) link.gauge.on_settled();
 }
@@ -51,7 +52,7 @@ Instant ShardLinks::look_for_stalls(bool busy, Instant now) {
       busy = busy || link.allowance.awaited() > 0;
       const bool heard = std::exchange(link.heard_since_look, false);
       if (heard || !link.ready() || link.question || link.allowance.awaited() == 0) continue;
-      // Once a health round for each server, or the question would add to the queue that it asks about.
+      // Once a health round for each server, or the questions would add to the queue that they ask about.
       if (now < link.server->next_question) continue;
       link.server->next_question = now + health_round_of(settings_);
       renew(link, now);
