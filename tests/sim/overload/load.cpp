@@ -51,7 +51,7 @@ void Load::begin(Client& client, PageKey key, Operation operation, Time began) {
       const bool ok = call->request.ok();
       calls_.erase(call);
       ++(ok ? done_ : failed_);
-      if (!ok && demand_.retries)
+      if (!ok && demand_.retries && world_.now() - began < demand_.patience)
         return world_.after(5ms, [=, this, &client] { begin(client, key, operation, began); });
       waits_.push_back(world_.now() - began);
       if (demand_.rate == 0 && calls_.size() < demand_.most_open) begin_any();

@@ -26,8 +26,9 @@ class Load {
     /// Accesses begin at random at this rate, whatever becomes of the earlier ones. With zero, each that ends
     /// begins another.
     double rate = 0;
-    size_t most_open = 0;  ///< Programs wait once this many have not ended, as at `max_in_flight`.
-    bool retries = false;  ///< An access that fails is made again 5 ms later, and its wait goes on.
+    size_t most_open = 0;    ///< Programs wait once this many have not ended, as at `max_in_flight`.
+    bool retries = false;    ///< An access that fails is made again 5 ms later, and its wait goes on.
+    Duration patience = 1h;  ///< For so long.
   };
 
   /// Runs the world until each page is written.

@@ -6,9 +6,9 @@ namespace pagepool::sim::overload {
 
 std::string Story::describe() const {
   constexpr std::array kFaults{"", "crash", "stop"};
-  const char* plot = fault != Fault::kNone   ? kFaults.at(static_cast<size_t>(fault))
-                     : limit == Limit::kLink ? "link"
-                                             : "shard";
+  constexpr std::array kLimits{"link", "shard", "port"};
+  const char* plot =
+      fault != Fault::kNone ? kFaults.at(static_cast<size_t>(fault)) : kLimits.at(static_cast<size_t>(limit));
   return fmt::format("{:5} {:>4} {:>4}x{:<3} {:>4} {:>4} {:>7} {:>5.2f} {:>6} {:>5} {:>6}", plot, servers,
                      machines, guests, read_percent, one_page ? "one" : "all", timeout / 1ms, load,
                      round_trip / 1us, pauses / 1ms, jitter / 1ms);
@@ -41,6 +41,11 @@ Story draw_story(uint64_t seed, uint32_t servers) {
             .load = 0.66,
             .fault = Fault::kCrash,
             .repairs_long = true},
+      // One attempt on each link overflows a port, and so would the heartbeats if lateness brought more.
+      Story{.limit = Limit::kPackets, .servers = 12, .machines = 32, .guests = 2, .timeout = 3s, .load = 3},
+      // Calls time out at the slow ports, and are made again.
+      Story{
+          .limit = Limit::kPackets, .servers = 16, .machines = 64, .guests = 2, .load = 0.8, .slow_ports = 2},
   };
   Story story;
   if (seed <= kFixed.size()) {
@@ -56,7 +61,7 @@ Story draw_story(uint64_t seed, uint32_t servers) {
              .round_trip = random.one_of<Duration>({200us, 200us, 2ms})};
   }
   // One page is on two servers, however many there are.
-  story.servers = story.one_page ? 3 : servers;
+  if (story.limit != Limit::kPackets) story.servers = story.one_page ? 3 : servers;
   // Half of all accesses then meet the one that fails.
   if (story.fault != Fault::kNone) story.servers = 4;
   return story;

@@ -6,8 +6,8 @@
 
 namespace pagepool::sim::overload {
 
-/// What a server runs out of.
-enum class Limit : uint8_t { kLink, kShard };
+/// What a server runs out of. One that is short of packets has many shards, and a virtual machine's clock.
+enum class Limit : uint8_t { kLink, kShard, kPackets };
 
 /// What becomes of one server under the story's load.
 enum class Fault : uint8_t { kNone, kCrash, kStop };
@@ -30,6 +30,7 @@ struct Story {
   /// Each message to or from a server is held for up to this long, however few there are.
   Duration jitter{};
   Fault fault{};
+  uint32_t slow_ports = 0;    ///< Of the servers that are short of packets, so many carry fewer still.
   bool repairs_long = false;  ///< The pool has so many pages that the repair outlasts the failover.
 
   [[nodiscard]] std::string describe() const;

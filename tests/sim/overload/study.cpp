@@ -8,6 +8,12 @@ namespace pagepool::sim::overload {
 namespace {
 
 constexpr PortOptions kPort{100'000'000, 250'000};  // 20 ms of queue.
+/// A real port carries 8,000 both ways together, of which nearly half are acknowledgements.
+constexpr PortOptions kPacketPort{.packets_per_second = 2200, .queue_packets = 275};
+constexpr PortOptions kSlowPacketPort{.packets_per_second = 1375, .queue_packets = 275};
+/// A read through the backup enters two ports, and a write three. Half of each is left for upkeep and waste.
+constexpr double kAccessesForPacket = 0.5 / 2.2;
+constexpr uint32_t kShardsBehindPacketPort = 8;
 constexpr Work kWork{.for_frame = 5us, .for_page = 300us};
 /// For a failover, where it matters that hundreds of accesses are under way.
 constexpr Work kQuickerWork{.for_frame = 5us, .for_page = 30us};
@@ -20,7 +26,7 @@ constexpr uint64_t kUsedPagesForServer = 512;
 constexpr double kLightLoad = 0.25;
 
 Work work_of(const Story& story) {
-  if (story.limit == Limit::kLink) return {};
+  if (story.limit != Limit::kShard) return {};
   if (story.repairs_long) return kWorkInRepair;
   return story.fault == Fault::kNone ? kWork : kQuickerWork;
 }
@@ -36,6 +42,7 @@ class Study {
     load.fill();
 
     Findings found;
+    if (story_.limit == Limit::kPackets) return run_short_of_packets(load);
     const double busy = story_.one_page ? 1 : story_.servers;
     const double open = busy * (32 + kPagesPerSecond * seconds(story_.round_trip + 2 * story_.jitter));
     load.set({.read_percent = story_.read_percent, .most_open = static_cast<size_t>(open)});
@@ -63,6 +70,37 @@ class Study {
 
   void await(std::string_view what, const std::function<bool()>& done) {
     POOL_CHECK(world_.run_until(done, 60s, 1ms), "a minute passes before {}", what);
+  }
+
+  /// A closed loop would overflow such ports before it had found their peak, so that is reckoned.
+  Findings run_short_of_packets(Load& load) {
+    constexpr Duration kIdle = 3s;
+    world_.run_for(1s);
+    for (uint32_t index = 0; Server & server : pool_.servers())
+      server.computer->in = server.computer->out =
+          Port(index++ < story_.slow_ports ? kSlowPacketPort : kPacketPort);
+    world_.run_for(kIdle);
+    const uint64_t packets = pool_.servers().back().computer->in.take_record().packets;
+    Findings found{.peak = kAccessesForPacket * story_.servers * kPacketPort.packets_per_second,
+                   .upkeep = seconds(kPacketPort.time_for_packets(packets)) / seconds(kIdle)};
+    const Load::Demand heavy{story_.read_percent,
+                             story_.timeout,
+                             story_.load * found.peak,
+                             static_cast<size_t>(found.peak),
+                             true,
+                             1s};
+    Load::Demand light = heavy;
+    light.rate = kLightLoad * found.peak;
+    load.set(light);
+    found.before = load.measure(1s);
+    load.set(heavy);
+    found.onset = load.measure(2s);
+    found.during = load.measure(4s);
+    load.set(light);
+    world_.run_for(5s);
+    found.after = load.measure(1s);
+    found.evictions = table().totals().evictions;
+    return found;
   }
 
   void overload(Load& load, const Load::Demand& heavy, Findings& found) {
@@ -104,9 +142,17 @@ class Study {
     }
   }
 
+  Server& add_server(uint32_t index) {
+    if (story_.limit != Limit::kPackets) return pool_.add_server();
+    const std::string name = fmt::format("s{}", index);
+    return pool_.start(
+        {.server = name, .zone = name, .shards = kShardsBehindPacketPort, .capacity_pages = kPagesForServer},
+        pool_.add_computer(name));
+  }
+
   void start_servers() {
     for (uint32_t index = 0; index < story_.servers; ++index) {
-      Computer& computer = *computers_.emplace_back(pool_.add_server().computer);
+      Computer& computer = *computers_.emplace_back(add_server(index).computer);
       if (story_.limit == Limit::kLink) computer.in = computer.out = Port(kPort);
       computer.slowness = story_.jitter;
       if (story_.jitter > 0s) computer.slow_until = kEndOfTime;
@@ -162,6 +208,7 @@ class Study {
   Pool pool_{world_,
              {.settings = {.clock_drift_percent = 1},
               .wire = {.latency = story_.round_trip / 4, .batching_percent = 0},
+              .virtual_percent = story_.limit == Limit::kPackets ? 100U : 0U,
               .shard_capacity_pages = 4 * kPagesForServer,
               .shard_work = work_of(story_)}};
   Referee referee_{pool_, false};
@@ -181,9 +228,12 @@ std::string broken_promises(const Story& story, const Findings& found) {
   };
   const auto growth = [&](const Served& later) { return seconds(later.p99) / seconds(found.before.p99); };
   const double useful = found.during.rate / found.peak / std::min(story.load, 1.0);
-  require(useful >= 0.9, "useful work falls", useful);
+  // Pages with a replica behind a slow port may fail, but no others.
+  const double usual = 1 - 1.0 * story.slow_ports / story.servers;
+  require(useful >= std::min(0.9, usual * usual), "useful work falls", useful);
   require(found.evictions == (story.fault == Fault::kNone ? 0 : 1), "load evicts a server",
           static_cast<double>(found.evictions));
+  require(found.upkeep <= 0.4, "an idle pool fills its ports", found.upkeep);
   if (story.fault == Fault::kCrash)
     require(found.longest() <= story.timeout, "a crash makes an access wait long", seconds(found.longest()));
   if (story.pauses > 0s) {

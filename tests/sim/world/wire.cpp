@@ -41,9 +41,11 @@ void Wire::send(Socket& from, Parcel parcel) {
   }
   const size_t bytes = parcel.bytes.size();
   parcel.number = ++parcels_;
-  parcel.due = bytes > 0 ? kEndOfTime : world_.now() + delay(from);
+  const bool crosses =
+      bytes > 0 || from.computer->out.counts_packets() || from.peer->computer->in.counts_packets();
+  parcel.due = crosses ? kEndOfTime : world_.now() + delay(from);
   from.in_flight.push_back(std::move(parcel));
-  if (bytes > 0) leave_port(from, parcels_, bytes);
+  if (crosses) leave_port(from, parcels_, bytes);
   travel(from);
 }
 
