@@ -69,6 +69,7 @@ void RegionExport::fence_other_kind(WriteLine::Deadline deadline) {
       if (error.status() != Status::fenced) throw;
     }
     namesake_.reset();
+    writer_.take_over_name();  // If a later attempt of our job has been here, this says so at once.
     if (std::chrono::steady_clock::now() >= deadline)
       throw Error(Status::unavailable, "timed out waiting for other nbdkits to start");
     std::this_thread::sleep_for(std::chrono::milliseconds(random() % longest_ms));

@@ -96,6 +96,8 @@ def test_a_task_of_an_earlier_attempt_cannot_take_its_name_back(pool, monkeypatc
         with pytest.raises(pagepool.Fenced):
             late.take_over_name()
         successor.take_over_name()
+    with client_of("1") as later_still, pytest.raises(pagepool.Fenced):
+        later_still.take_over_name()
     for wrong in ("0", "-1", "2x", "9" * 20):
         with pytest.raises(pagepool.Invalid, match="PAGEPOOL_ATTEMPT"):
             client_of(wrong)

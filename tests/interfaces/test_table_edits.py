@@ -165,7 +165,7 @@ def test_a_pickled_table_is_of_the_same_input_or_refused(create, pool):
     pagepool.HashTable.create(table.name, input="others", writers=1, config=pool.config)
     for pickled in pickles:
         with pytest.raises(pagepool.Exists, match="others"):
-            pickle.loads(pickled)
+            pickle.loads(pickled).count_keys()
 
 
 def add_one(region):
@@ -181,7 +181,7 @@ def test_a_pickled_region_is_the_same_one_or_refused(pool):
         client.drop_region("pickled")
         client.create_region("pickled", 1)
         with pytest.raises(pagepool.NoRegion, match="made again"):
-            pickle.loads(pickled)
+            add_one(pickle.loads(pickled))
     with pagepool.Client(pool.config, name="task") as client, pytest.raises(pagepool.Invalid, match="fence"):
         pickle.dumps(client.open_region("pickled"))
 
@@ -265,3 +265,33 @@ def test_no_tally_empties_the_slot_of_key_zero(pool, request):
         with pytest.raises(pagepool.Invalid, match="key 0"):
             region.tally(0, 0, 4, 0, -1)
         assert [region.tally(0, 0, 4, 77, -1), region.tally(0, 0, 4, 0)] == [100, 1]
+
+
+def test_copies_are_fenced_with_their_job_whatever_their_environment(pool, monkeypatch):
+    monkeypatch.setenv("PAGEPOOL_JOB", "copied")
+    with pagepool.Client(pool.config, timeout=60) as client:
+        region = client.create_region("fenced-job", 1)
+        table = pagepool.HashTable.create("fenced-copy", input="keys", writers=1, config=pool.config)
+    monkeypatch.setenv("PAGEPOOL_JOB", "another")
+    early = [pickle.loads(pickle.dumps(handle)) for handle in (region, table)]
+    assert add_one(early[0]) == 0 and early[1].count_keys_stored() == 0
+    pool.run("fence", "--job", "copied")
+    late = [pickle.loads(pickle.dumps(handle)) for handle in (region, table)]
+    for copied_region, copied_table in (early, late, pickle.loads(pickle.dumps(early))):
+        with pytest.raises(pagepool.Fenced):
+            add_one(copied_region)
+        with pytest.raises(pagepool.Fenced):
+            copied_table.writer(0)
+
+
+def test_a_process_pool_is_told_of_a_copy_that_cannot_be_opened(create, pool):
+    spawning = multiprocessing.get_context("spawn")
+    with pagepool.Client(pool.config, timeout=60) as client, spawning.Pool(1) as workers:
+        region, table = client.create_region("gone", 1), create()
+        client.drop_region("gone")
+        table.drop()
+        pool.run("region", "create", table.name, "--size", "4KiB")
+        create()
+        for call, handle in ((add_one, region), (pagepool.HashTable.drop, table)):
+            with pytest.raises(pagepool.NoRegion):
+                workers.apply_async(call, (handle,)).get(120)

@@ -4,6 +4,7 @@
 
 #include "batch.h"
 #include "buffer.h"
+#include "copies.h"
 #include "numbers.h"
 #include "tables.h"
 #include "without_gil.h"
@@ -17,15 +18,16 @@ using Waits = py::call_guard<Waiting>;
 using ClientHolder = Holder<Client>;
 
 ClientHolder connect(std::string config, std::string name, int64_t timeout_us, int64_t directory_timeout_us,
-                     size_t max_in_flight, std::string job) {
+                     size_t max_in_flight, std::string job, const std::optional<AncestryTuple>& ancestry) {
   const Waiting waiting;
-  return ClientHolder(new Client({.config = std::move(config),
-                                  .name = std::move(name),
-                                  .timeout = std::chrono::microseconds(timeout_us),
-                                  .directory_timeout = std::chrono::ceil<std::chrono::milliseconds>(
-                                      std::chrono::microseconds(directory_timeout_us)),
-                                  .max_in_flight = max_in_flight,
-                                  .job = std::move(job)}));
+  const Options options{.config = std::move(config),
+                        .name = std::move(name),
+                        .timeout = std::chrono::microseconds(timeout_us),
+                        .directory_timeout = std::chrono::ceil<std::chrono::milliseconds>(
+                            std::chrono::microseconds(directory_timeout_us)),
+                        .max_in_flight = max_in_flight,
+                        .job = std::move(job)};
+  return with_ancestry(ancestry, [&] { return ClientHolder(new Client(options)); });
 }
 
 void raise_as_python(std::exception_ptr thrown) {
@@ -146,12 +148,14 @@ void declare_checkpoints(py::module_& module) {
 
 void declare_client(py::module_& module) {
   py::class_<Region>(module, "Region")
+      .def(py::init<uint32_t, uint64_t, std::string>())
       .def_property_readonly("name", [](const Region& region) { return py::bytes(region.name); })
       .def_readonly("id", &Region::id)
       .def_readonly("pages", &Region::pages);
 
   py::class_<Client, ClientHolder>(module, "Client")
       .def(py::init(&connect))
+      .def("ancestry", &ancestry_tuple_of<Client>)
       .def("create_region", &Client::create_region, Waits())
       .def("open_region", &Client::open_region, Waits())
       .def("grow", &Client::grow, Waits())

@@ -3,6 +3,7 @@
 #include <pybind11/stl.h>
 
 #include "buffer.h"
+#include "copies.h"
 #include "pagepool/hash_table.hpp"
 #include "without_gil.h"
 
@@ -16,15 +17,21 @@ using FieldTuple = std::tuple<std::string, uint8_t, uint8_t, uint32_t>;
 /// A double alone would round large integers.
 using Bound = std::variant<int64_t, uint64_t, double>;
 
-/// The program's client, or else what one of the table's own needs: the pool's file, a timeout and a job.
-using Way = std::variant<std::tuple<std::string, int64_t, std::string>, Client*>;
-
-Options options_for(const Way& way) {
-  const auto& [config, timeout_us, job] = std::get<0>(way);
-  return {.config = config, .timeout = std::chrono::microseconds(timeout_us), .job = job};
-}
+/// The program's client, or else what one of the table's own needs: the pool's file, a timeout and, for a
+/// copy, its ancestry.
+using Way = std::variant<std::tuple<std::string, int64_t, std::optional<AncestryTuple>>, Client*>;
 
 Holder<HashTable> hold(HashTable table) { return Holder<HashTable>(new HashTable(std::move(table))); }
+
+Options options_for(const Way& way) {
+  const auto& [config, timeout_us, ancestry] = std::get<0>(way);
+  return {.config = config, .timeout = std::chrono::microseconds(timeout_us)};
+}
+
+/// `open` is given the options for a client of the table's own.
+HashTable open_with_own_client(const Way& way, const auto& open) {
+  return with_ancestry(std::get<2>(std::get<0>(way)), [&] { return open(options_for(way)); });
+}
 
 Holder<HashTable> create_table(const Way& way, const std::string& name, const std::string& input,
                                const TableShape& shape, const std::optional<std::vector<FieldTuple>>& given) {
@@ -51,13 +58,17 @@ std::vector<FieldTuple> fields_of(const HashTable& table) {
 Holder<HashTable> open_table(const Way& way, const std::string& name, const std::string& input) {
   const auto* client = std::get_if<Client*>(&way);
   return hold(client != nullptr ? HashTable::open(**client, name, input)
-                                : HashTable::open(name, input, options_for(way)));
+                                : open_with_own_client(way, [&](const Options& options) {
+                                    return HashTable::open(name, input, options);
+                                  }));
 }
 
 Holder<HashTable> open_any_table(const Way& way, const std::string& name) {
   const auto* client = std::get_if<Client*>(&way);
   return hold(client != nullptr ? HashTable::open_any(**client, name)
-                                : HashTable::open_any(name, options_for(way)));
+                                : open_with_own_client(way, [&](const Options& options) {
+                                    return HashTable::open_any(name, options);
+                                  }));
 }
 
 Holder<HashTable> adopt(const HashTable& table, const std::string& input, uint32_t writers) {
@@ -203,6 +214,8 @@ void declare_tables(py::module_& module) {
       .def_static("open", &open_table, waits, keeps_client)
       .def_static("open_any", &open_any_table, waits, keeps_client)
       .def("adopt", &adopt, waits, keeps_client)
+      .def("ancestry", &ancestry_tuple_of<HashTable>)
+      .def("region_id", &Ancestry::region_of)
       .def("input", &HashTable::input)
       .def("shape", &HashTable::shape)
       .def("fields", &fields_of)

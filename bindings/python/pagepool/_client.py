@@ -143,6 +143,15 @@ def verify_checkpoint(
     return _result_of(_native.verify_checkpoint(os.fsencode(folder), options))
 
 
+class _Descent(NamedTuple):
+    """What a copy of a handle takes over from the client of the first."""
+    config: bytes
+    timeout_us: int
+    directory_timeout_us: int
+    max_in_flight: int
+    ancestry: _native.Ancestry
+
+
 class Client:
     """One client of the pool. Any thread may use it, but no child process.
 
@@ -157,16 +166,13 @@ class Client:
         timeout: float = 0.1, directory_timeout: float = 10,
         max_in_flight: int = 1024, job: str = "",
     ) -> None:
-        self._open: _native.Client | None = _native.Client(
-            os.fsencode(config), _encoded(name), _microseconds(timeout),
-            _microseconds(directory_timeout),
-            whole_number(max_in_flight, 64, "max_in_flight"), _encoded(job))
-        self._connect_again = None if name else partial(
-            Client, os.fsdecode(_pinned(config)), timeout=timeout,
-            directory_timeout=directory_timeout, max_in_flight=max_in_flight,
-            job=job)
-        self._table_way = (
-            _pinned(config), _microseconds(timeout), _encoded(job))
+        limits = (_microseconds(timeout), _microseconds(directory_timeout),
+                  whole_number(max_in_flight, 64, "max_in_flight"))
+        connection = _native.Client(
+            os.fsencode(config), _encoded(name), *limits, _encoded(job), None)
+        self._open: _native.Client | None = connection
+        self._descent = None if name else _Descent(
+            _pinned(config), *limits, connection.ancestry())
 
     def __enter__(self) -> Client:
         return self
@@ -296,11 +302,40 @@ class _NoClient(Client):
         raise Invalid("the region is closed")
 
 
-def _open_again(connect: Callable[[], Client], name: str, id: int) -> Region:
-    region = connect().open_region(name)
-    if region._region.id != id:
-        raise NoRegion(f"the region {name} has been dropped and made again")
-    return region
+class _ClientOfCopy(Client):
+    """Connects at its first call.
+
+    A process pool unpickles a task where no error would reach the program.
+    """
+
+    def __init__(self, descent: _Descent, region: _native.Region) -> None:
+        self._descent = descent
+        self._region = region
+        self._connected: list[_native.Client] = []
+
+    def _connection(self) -> _native.Client:
+        if not self._connected:
+            self._connected.append(self._connect())
+            del self._connected[1:]  # Another thread was quicker.
+        return self._connected[0]
+
+    def _connect(self) -> _native.Client:
+        assert self._descent
+        config, timeout, directory_timeout, places, ancestry = self._descent
+        connection = _native.Client(
+            config, b"", timeout, directory_timeout, places, b"", ancestry)
+        try:
+            if connection.open_region(self._region.name).id != self._region.id:
+                raise NoRegion(f"the region {_name_of(self._region)} has been "
+                               "dropped and made again")
+            return connection
+        finally:
+            del connection  # Or a traceback would keep it open.
+
+
+def _copy_of(descent: _Descent, id: int, pages: int, name: bytes) -> Region:
+    region = _native.Region(id, pages, name)
+    return Region(_ClientOfCopy(descent, region), region)
 
 
 class Region:
@@ -337,14 +372,15 @@ class Region:
         self._client = _NoClient()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """Each copy connects a client of its own, with the same options."""
+        """A copy has a client of its own, which is fenced with this one."""
         if isinstance(self._client, _NoClient):
             raise Invalid("the region is closed")
-        if self._client._connect_again is None:
+        if self._client._descent is None:
             raise Invalid("a region of a client that has a name cannot be "
                           "pickled, since a takeover would not fence its copy")
-        return _open_again, (
-            self._client._connect_again, self.name, self._region.id)
+        region = self._region
+        return _copy_of, (
+            self._client._descent, region.id, region.pages, region.name)
 
     def grow(self, pages: int) -> None:
         """Adds pages of zeros until the region has at least `pages`.

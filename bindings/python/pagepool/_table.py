@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from . import _fields, _native
 from ._arrays import numpy as _numpy
 from ._client import Client, _encoded, _microseconds, _pinned
-from ._errors import Exists, Invalid
+from ._errors import Exists, Invalid, NoRegion
 from ._numbers import integer_or_none, whole_number
 
 _INTEGER_SIZES = (1, 2, 4, 8)
@@ -111,43 +111,32 @@ def _bound(value: float) -> int | float:
 class _Options(NamedTuple):
     """What it takes to open a table again, with a client of its own."""
     name: str
-    way: tuple[bytes, int, bytes] | None
+    #: The pool's file and a timeout, unless its client has a name.
+    way: tuple[bytes, int] | None
 
 
 def _way(
     name: str, client: Client | None, config: str | os.PathLike[str],
     timeout: float | None,
-) -> tuple[tuple[bytes, int, bytes] | _native.Client, _Options]:
+) -> tuple[tuple[bytes, int, None] | _native.Client, _Options]:
     if client is None:
-        patience = _microseconds(60 if timeout is None else timeout)
-        way = _pinned(config), patience, b""
-        return way, _Options(name, way)
+        way = _pinned(config), _microseconds(60 if timeout is None else timeout)
+        return (*way, None), _Options(name, way)
     if not isinstance(client, Client):
         raise Invalid(f"`client` must be a Client, unlike {client!r}")
     if config or timeout is not None:
         raise Invalid("a table has the config and the timeout of its `client`")
-    return client._connection(), _Options(
-        name, client._table_way if client._connect_again else None)
-
-
-def _open_again(options: _Options, input: str, may_write: bool) -> HashTable:
-    """A table that has taken the name since must hold the same input."""
-    assert options.way
-    name = _encoded(options.name)
-    table = (_native.HashTable.open(options.way, name, _input(input))
-             if may_write else _native.HashTable.open_any(options.way, name))
-    if table.input() != input:
-        raise Exists(f'the table now holds the input "{table.input()}", and '
-                     f'not "{input}"')
-    return HashTable(table, options, may_write)
+    connection, descent = client._connection(), client._descent
+    return connection, _Options(
+        name, (descent.config, descent.timeout_us) if descent else None)
 
 
 class HashTable:
     """Maps keys of one size to counts, records, or values of one size.
 
     Many tasks fill it at once. It is exact when they die, and grows as it
-    fills. Any thread may use it, but a child process must open its own, as
-    unpickling it does. A `with` block closes it.
+    fills. Any thread may use it, but a child process must open its own, as a
+    pickled copy does at its first call. A `with` block closes it.
 
     It holds one input, of which each of its writers has a share. It is whole
     once they have all finished. Until then look_up(), contains(), scan() and
@@ -164,6 +153,8 @@ class HashTable:
     ) -> None:
         self._open: _native.HashTable | None = table
         self._options = options
+        self._ancestry = table.ancestry()
+        self._region_id = table.region_id()
         self._may_write = may_write
         self.name = options.name
         self.input = table.input()
@@ -182,11 +173,11 @@ class HashTable:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def __reduce__(self) -> tuple[Any, ...]:
+    def __getstate__(self) -> dict[str, Any]:
         if self._options.way is None:
             raise Invalid("a table of a client that has a name cannot be "
                           "pickled, since a takeover would not fence its copy")
-        return _open_again, (self._options, self.input, self._may_write)
+        return {key: held for key, held in vars(self).items() if key != "_open"}
 
     def close(self) -> None:
         """Frees this handle. The table stays, and its writers go on."""
@@ -207,10 +198,27 @@ class HashTable:
 
     @property
     def _table(self) -> _native.HashTable:
+        if "_open" not in vars(self):
+            vars(self).setdefault("_open", self._open_copy())
         table = self._open
         if table is None:
             raise Invalid("the table is closed")
         return table
+
+    def _open_copy(self) -> _native.HashTable:
+        """Not as it is unpickled, where a process pool would lose an error."""
+        assert self._options.way
+        way, name = (*self._options.way, self._ancestry), _encoded(self.name)
+        table = (_native.HashTable.open(way, name, _input(self.input))
+                 if self._may_write else _native.HashTable.open_any(way, name))
+        input, region_id = table.input(), table.region_id()
+        if region_id == self._region_id:
+            return table
+        del table  # Or a traceback would keep its client open.
+        if input != self.input:
+            raise Exists(f'the table now holds the input "{input}", and not '
+                         f'"{self.input}"')
+        raise NoRegion(f"the table {self.name} has been dropped and made again")
 
     @classmethod
     def create(
@@ -363,9 +371,10 @@ class HashTable:
         scan: Callable[[int, int], tuple[Any, Any]], part: int, parts: int,
     ) -> Iterator[tuple[Any, Any]]:
         """A share is the sum of its halves, so pieces double while small."""
-        if not 1 <= whole_number(part, 32, "part") <= whole_number(parts, 32, "parts"):
+        part = whole_number(part, 32, "part")
+        parts = whole_number(parts, 32, "parts")
+        if not 1 <= part <= parts:
             raise Invalid("a part is numbered from 1 to the number of parts")
-        part, parts = int(part), int(parts)
         pieces = 1 << min(20, 32 - parts.bit_length())
         done = 0
         while done < pieces:

@@ -88,8 +88,8 @@ ShardProcess* Pool::shard(ShardId id) {
   return found == shards_.end() ? nullptr : &*found;
 }
 
-Client& Pool::add_client(Computer& computer) {
-  return clients_.emplace_back(wire_, computer, settings(), addresses_);
+Client& Pool::add_client(Computer& computer, const Client::Identity& identity) {
+  return clients_.emplace_back(wire_, computer, settings(), addresses_, identity);
 }
 
 void Pool::restart_directories() {

@@ -78,7 +78,7 @@ class Pool {
   [[nodiscard]] ShardProcess* shard(ShardId id);
 
   Computer& add_computer(const std::string& name);
-  Client& add_client(Computer& computer);
+  Client& add_client(Computer& computer, const Client::Identity& identity = {});
 
   /// The latest start of each.
   [[nodiscard]] const std::vector<DirectoryProcess*>& directories() const { return directories_; }
