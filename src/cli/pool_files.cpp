@@ -27,7 +27,7 @@ const DirectoryEntry& add_directory(Config& config, const Address& address,
 std::vector<std::string> rewrite_pool_files(
     const std::filesystem::path& dir, const std::function<void(Config&)>& step,
     const std::function<void(Config& own, const Config& pool)>& follow) {
-  Config pool = load_config(dir / "pool.toml");
+  Config pool = load_config_as_written(dir / "pool.toml");
   for (const Role role : kRoles)
     require(pool.credentials.key(role).has_value(), fmt::format("pool.toml lacks the {} key", name_of(role)));
   step(pool);
@@ -36,7 +36,7 @@ std::vector<std::string> rewrite_pool_files(
   for (const auto& [name, role] :
        {std::pair("host.toml", Role::kClient), {"operator.toml", Role::kOperator}}) {
     if (!exists(dir / name)) continue;
-    Config own = load_config(dir / name);
+    Config own = load_config_as_written(dir / name);
     require(own.credentials.pool == pool.credentials.pool, fmt::format("{} is another pool's", name));
     follow(own, pool);
     files.emplace_back(dir / name, own.limited_to(role));

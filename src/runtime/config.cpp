@@ -189,7 +189,7 @@ class ConfigReader {
     if (table.contains("etcd_data")) {
       entry.etcd_data = field(table, "etcd_data", [&](const std::string& text) {
         if (text.empty()) throw Error(Status::invalid, "expected the name of a folder");
-        return std::filesystem::absolute(path_).parent_path() / text;
+        return std::filesystem::path(text);
       });
     }
     return entry;
@@ -271,14 +271,22 @@ DirectoryEntry numbered_directory(size_t number, const Address& address,
           .etcd_data = data_folder / fmt::format("etcd{}", number)};
 }
 
+Config load_config_as_written(const std::filesystem::path& path) { return ConfigReader(path).read(); }
+
 Config load_config(const std::filesystem::path& path) {
-  if (!path.empty()) return ConfigReader(path).read();
+  if (!path.empty()) {
+    Config config = load_config_as_written(path);
+    for (DirectoryEntry& entry : config.directories) {
+      if (!entry.etcd_data.empty()) entry.etcd_data = absolute(path).parent_path() / entry.etcd_data;
+    }
+    return config;
+  }
   const char* from_environment =
       std::getenv("PAGEPOOL_CONFIG");  // NOLINT(concurrency-mt-unsafe): we never set it.
   if (from_environment == nullptr || *from_environment == '\0') {
     throw Error(Status::invalid, "no pool is named: give its TOML file with --config or PAGEPOOL_CONFIG");
   }
-  return ConfigReader(from_environment).read();
+  return load_config(from_environment);
 }
 
 std::string format_config(const Config& config) {

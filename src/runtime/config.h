@@ -45,6 +45,8 @@ struct Config {
 /// Reads `path`, or $PAGEPOOL_CONFIG if that is empty. Throws Error(invalid) that names the file, line and
 /// cause.
 [[nodiscard]] Config load_config(const std::filesystem::path& path);
+/// For a file that is to be written again, and copied elsewhere: its relative paths stay so.
+[[nodiscard]] Config load_config_as_written(const std::filesystem::path& path);
 
 /// The text of a file that load_config() reads back as `config`.
 [[nodiscard]] std::string format_config(const Config& config);

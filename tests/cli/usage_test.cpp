@@ -112,6 +112,15 @@ TEST_F(Initialized, EachFileHasOnlyItsKeysAndNoneIsEverOverwritten) {
   EXPECT_EQ(load_config(folder / "pool.toml").credentials.keys, all.keys);
 }
 
+// The files are copied to other machines and folders.
+TEST_F(Initialized, ARotationOfKeysLeavesARelativeFolderRelative) {
+  Config config = load_config(folder / "pool.toml");
+  config.directories.at(0).etcd_data = "etcd0";
+  write_text(folder / "pool.toml", format_config(config));
+  ASSERT_EQ(run_pagepool({"keys", "add", "--dir", folder.path()}).code, 0);
+  EXPECT_THAT(file_contents(folder / "pool.toml"), testing::HasSubstr("etcd_data = \"etcd0\""));
+}
+
 TEST_F(Initialized, UpAndDownLeaveARealPoolsFileAlone) {
   const std::string before = file_contents(folder / "pool.toml");
   EXPECT_TRUE(fails_with(run_pagepool({"up", "--dir", folder.path()}), Exit::kFailed, "in the way"));
