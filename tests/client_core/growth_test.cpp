@@ -36,6 +36,48 @@ TEST_F(PastTheEnd, IsUnavailableWhileNoDirectoryAnswers) {
   EXPECT_EQ(outcome(first), "unavailable");
 }
 
+struct MissedGrowth : PastTheEnd {
+  /// Shard A names a larger size, and then the directory goes.
+  void SetUp() override {
+    join();
+    Request scan{.operation = Operation::scan, .region = region.id, .into = buffer.data(), .operand = 1};
+    submit(scan);
+    const Page found{};
+    tell(link(kA), Answer{access_at(kA).tag, Verdict::kDone, region.pages + 2, page_checksum(key(0), found)},
+         found);
+    ASSERT_EQ(outcome(scan), "ok");
+    cut(directory());
+  }
+};
+
+TEST_F(MissedGrowth, IsLookedForAmongTheShardsOnceForEachRun) {
+  submit(first);
+  answer(kA, access_at(kA), Verdict::kNotHere);
+  const Access found = access_at(kB);
+  tell(link(kB), Mapping{{key(region.pages), key(region.pages + 2)}, kOnB});
+  answer(kB, found, Verdict::kDone);
+  EXPECT_EQ(outcome(first), "ok");
+  ++second.page;
+  submit(second);
+  answer(kB, access_at(kB), Verdict::kDone);
+  EXPECT_EQ(outcome(second), "ok");
+  EXPECT_TRUE(quiet(kA));
+
+  Request write = Request::write(region, region.pages, buffer);
+  submit(write);
+  pass(100ms);
+  EXPECT_EQ(outcome(write), "unavailable") << "the growth may yet be taken back";
+  EXPECT_TRUE(quiet(kB));
+}
+
+TEST_F(MissedGrowth, IsUnavailableIfNoShardHasIt) {
+  submit(first);
+  for (const ShardId shard : {kA, kB, kC}) answer(shard, access_at(shard), Verdict::kNotHere);
+  EXPECT_TRUE(quiet(kA)) << "it pauses after a round";
+  pass(100ms);
+  EXPECT_EQ(outcome(first), "unavailable");
+}
+
 TEST_F(PastTheEnd, AWriteBehindItsBatchsFailureIsNotSentOnceTheRegionHasGrown) {
   Request earlier = Request::fetch_add(region, region.pages, 0, 1);
   Request later = Request::write(region, region.pages, buffer);

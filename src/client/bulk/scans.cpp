@@ -80,7 +80,7 @@ uint64_t present_pages(const Bulk& bulk) {
   if (bulk.client.run(request) != Status::ok) bulk.fail(request);
   if (request.version <= bulk.region.pages) return bulk.region.pages;
   // The client takes a size only from the directory, and asks that only for a page past the end that it
-  // knows.
+  // knows. With no directory, it looks for the page among the shards.
   Request last = scan_of(bulk, {request.version - 1, request.version}, unused);
   if (bulk.client.run(last) == Status::ok) return request.version;
   if (last.status != Status::out_of_range) bulk.fail(last);

@@ -24,6 +24,7 @@ class Attempts {
   void attempt(Slot slot, Instant now);
 
  private:
+  void search(Slot slot, const Location& rumour, Instant now);
   void send(Slot slot, ShardLink& link, const Location& location, Instant now);
 
   Parts parts_;

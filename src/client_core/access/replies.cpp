@@ -84,6 +84,8 @@ bool Replies::on_read(Slot slot, const Answer& answer, Bytes payload, Instant no
     std::memset(request.into, 0, size_of_output(request));
   }
   request.version = answer.version;
+  if (request.operation == Operation::scan && request.page == 0)
+    parts_.routes.mappings.on_rumoured_size(request.region, answer.version);
   parts_.endings.finish(slot, Status::ok, now);
   return true;
 }

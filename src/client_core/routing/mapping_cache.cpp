@@ -49,9 +49,22 @@ void MappingCache::seal(uint32_t region) {
   if (regions_.contains(region) && sealed_.insert(region).second) ++seals_;
 }
 
+void MappingCache::on_rumoured_size(uint32_t region, uint64_t pages) {
+  if (const auto opened = regions_.find(region); opened != regions_.end())
+    opened->second.rumoured_pages = pages;
+}
+
+std::optional<Location> MappingCache::rumour_of(PageKey key) const {
+  const auto opened = regions_.find(region_of(key));
+  if (opened == regions_.end() || page_of(key) >= opened->second.rumoured_pages) return std::nullopt;
+  const Entry* rumour = rumours_.find(key);
+  return rumour != nullptr ? rumour->value : Location{};
+}
+
 void MappingCache::forget(uint32_t region) {
   ++changes_;
   sealed_.erase(region);
+  rumours_.erase({page_key(region, 0), page_key(region, kMaxRegionPages)});
   if (const auto held = regions_.extract(region))
     locations_.erase(forgotten_.emplace_back(keys_of(held.mapped().region)));
 }
@@ -67,6 +80,9 @@ void MappingCache::forget(std::string_view name) {
 bool MappingCache::learn(Range range, const Location& location) {
   const auto region = regions_.find(region_of(range.first));
   if (region == regions_.end()) return false;
+  if (region->second.rumoured_pages > region->second.region.pages &&
+      range.end > keys_of(region->second.region).end)
+    rumours_.assign(range, location);
   range = range.clipped_to(keys_of(region->second.region));
   std::vector<Range> outdated = locations_.gaps(range);
   locations_.for_each(range, [&](Range part, const Location& known) {

@@ -31,9 +31,13 @@ class MappingCache {
   [[nodiscard]] bool empty() const { return regions_.empty(); }
   /// The region must be open.
   [[nodiscard]] uint64_t pages_of(uint32_t region) const { return regions_.at(region).region.pages; }
-  /// These two do nothing unless the region is open.
+  /// These three do nothing unless the region is open.
   void extend_to(PageKey last);
   void seal(uint32_t region);
+  /// A shard has heard of a growth to this size, which may yet be taken back.
+  void on_rumoured_size(uint32_t region, uint64_t pages);
+  /// For a page past the end and within that size: where a shard last said that it is, if any has.
+  [[nodiscard]] std::optional<Location> rumour_of(PageKey key) const;
   [[nodiscard]] bool is_sealed(uint32_t region) const { return sealed_.contains(region); }
   [[nodiscard]] const absl::btree_set<uint32_t>& sealed() const { return sealed_; }
   /// Rises whenever that gains a region.
@@ -77,6 +81,7 @@ class MappingCache {
     Region region;
     uint64_t opening = 0;
     Position known;  ///< Its mappings have every change up to here.
+    uint64_t rumoured_pages = 0;
   };
 
   absl::btree_map<uint32_t, Opened> regions_;
@@ -86,6 +91,7 @@ class MappingCache {
   uint64_t seals_ = 0;
   uint64_t changes_ = 0;
   RangeMap<Location> locations_;
+  RangeMap<Location> rumours_;
 };
 
 }  // namespace pagepool

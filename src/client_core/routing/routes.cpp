@@ -24,6 +24,15 @@ ShardLink* Routes::choose(PageKey key, const Location& location, Instant now) co
   return nullptr;
 }
 
+ShardLink* Routes::next_ready_after(LinkId link) const {
+  const ShardLink* last = shards.find(link);
+  for (const Member& member : shards.members()) {
+    ShardLink* next = shards.find(member.id);
+    if (next->ready() && (last == nullptr || member.id > last->shard)) return next;
+  }
+  return nullptr;
+}
+
 bool Routes::awaits_failover(PageKey key) const {
   const ShardLink* primary = shards.find(mappings.locate(key).second.primary);
   return primary != nullptr && !primary->ready();

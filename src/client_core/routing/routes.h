@@ -17,6 +17,8 @@ inline constexpr Duration kTrustingTime = 30ms;
 struct Routes {
   /// The link for an access to a page at `location`. Null if there is none yet, and the access must wait.
   [[nodiscard]] ShardLink* choose(PageKey key, const Location& location, Instant now) const;
+  /// By the shards' ids, from the first if `link` is none. Null after the last.
+  [[nodiscard]] ShardLink* next_ready_after(LinkId link) const;
   /// Whether the link can carry one more attempt, whatever its shard allows.
   [[nodiscard]] bool has_room(const ShardLink& link, bool writes) const;
   [[nodiscard]] bool may_send(const ShardLink& link, bool writes, Instant now) const {

@@ -1,4 +1,7 @@
-"""A region grows while its saver has no link to the directory, which then ends. --control keeps the link."""
+"""A region grows while its saver's agent has no link to the directory, which then ends.
+
+--control keeps the link.
+"""
 
 import signal
 import subprocess
@@ -6,6 +9,7 @@ import sys
 
 from tests.open_bugs.harness.checks import CONTROL, need, verdict
 from tests.open_bugs.harness.daemons import Local
+from tests.open_bugs.harness.programs import Agent
 
 JOB = """
 import sys, pagepool
@@ -25,16 +29,17 @@ except pagepool.Unavailable:
 p = Local()
 p.servers(3)
 p.run("region", "create", "r", "--size", "64KiB")
+agent = Agent(p).start()
 words = [sys.executable, "-c", JOB, p.folder / "saved"]
 job = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 job.stdout.readline()
 if not CONTROL:
-    job.send_signal(signal.SIGSTOP)
+    agent.process.send_signal(signal.SIGSTOP)
     p.kill("d0")
     p.start_again("d0")
     need("leader", lambda: p.log("d0").count("leading from") > 1)
 need("growth", lambda: p.attempt("region", "grow", "r", "--size", "8MiB").returncode == 0)
 p.kill("d0")
-job.send_signal(signal.SIGCONT)
+agent.process.send_signal(signal.SIGCONT)
 status = job.communicate(b"\n", timeout=30)[0].decode().strip()
 verdict(status == "unavailable", f"the save gave {status}")
