@@ -1,5 +1,5 @@
 pagepool_test(cli pagepool_test_support)
-set(parking daemon disk_kind local/process memory_folder memory_holder parked_file parking)
+set(parking daemon local/process memory_folder memory_holder parked_file parking)
 list(TRANSFORM parking REPLACE .+ ${PROJECT_SOURCE_DIR}/src/cli/\\0.cpp)
 target_sources(cli_test PRIVATE ${parking})
 target_link_libraries(cli_test PRIVATE pagepool_service spdlog::spdlog)

@@ -21,7 +21,7 @@ target_include_directories(fuzz-guest PRIVATE ${PROJECT_SOURCE_DIR})
 target_sources(fuzz-guest PRIVATE ${PROJECT_SOURCE_DIR}/src/runtime/links/frame_reader.cpp
                                   ${PROJECT_SOURCE_DIR}/src/runtime/links/shared_rings.cpp
                                   ${PROJECT_SOURCE_DIR}/src/runtime/threads.cpp)
-set(files cli/disk_kind cli/memory_folder cli/parked_file cli/parking
+set(files service/disk_kind cli/memory_folder cli/parked_file cli/parking
           client/checkpoint/manifest client/table/header client/table/storage
           runtime/config runtime/own_clock runtime/settings_table runtime/system runtime/units service/counterfoils)
 list(TRANSFORM files REPLACE .+ ${PROJECT_SOURCE_DIR}/src/\\0.cpp)

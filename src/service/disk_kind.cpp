@@ -1,4 +1,4 @@
-#include "cli/disk_kind.h"
+#include "service/disk_kind.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -34,6 +34,7 @@ struct Mount {
   std::string type;
   fs::path source;  ///< For an overlay, the folder that takes its writes.
   bool ignores_flushes = false;
+  bool lacks_barriers = false;  ///< It never has its device flush a cache.
 };
 
 bool is_in_memory(const fs::path& path, int layers);
@@ -58,15 +59,23 @@ Mount mount_of(const fs::path& path) {
        getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size())) != nullptr;) {
     if (!inside.starts_with((fs::path(entry.mnt_dir) / "").string())) continue;
     struct stat top {};
-    if (stat(entry.mnt_dir, &top) != 0 || top.st_dev != own.st_dev) continue;
+    // Each subvolume of a btrfs has a device number of its own.
+    if (stat(entry.mnt_dir, &top) != 0 ||
+        (top.st_dev != own.st_dev && entry.mnt_type != std::string_view("btrfs")))
+      continue;
     found = {entry.mnt_type, entry.mnt_fsname,
-             hasmntopt(&entry, "volatile") != nullptr || hasmntopt(&entry, "fsync=volatile") != nullptr};
+             hasmntopt(&entry, "volatile") != nullptr || hasmntopt(&entry, "fsync=volatile") != nullptr,
+             hasmntopt(&entry, "nobarrier") != nullptr || hasmntopt(&entry, "barrier=0") != nullptr};
     if (const char* option = hasmntopt(&entry, "upperdir")) {
       const std::string_view rest = std::string_view(option).substr(std::size("upperdir"));
       found.source = rest.substr(0, rest.find(','));
     }
   }
   return found;
+}
+
+bool is_of_another_machine(const Mount& mount) {
+  return std::ranges::count(kOfOtherMachines, mount.type) > 0;
 }
 
 uint64_t bytes_of(const struct statfs& system) { return system.f_blocks * system.f_frsize; }
@@ -86,24 +95,32 @@ bool lacks_block_map(const fs::path& dir) {
   return ioctl(probe.get(), FS_IOC_FIEMAP, &map) != 0;
 }
 
-/// `link` leads to a block device's folder in /sys.
-bool is_device_in_memory(const fs::path& link, int layers) {
+fs::path link_of(dev_t number) { return fmt::format("/sys/dev/block/{}:{}", major(number), minor(number)); }
+
+/// `link` leads to a block device's folder in /sys. Empty if it leads nowhere.
+fs::path whole_device_at(const fs::path& link) {
   std::error_code absent;
-  fs::path device = canonical(link, absent);
-  if (absent) return true;
-  if (exists(device / "partition", absent)) device = device.parent_path();
+  const fs::path device = canonical(link, absent);
+  return !absent && exists(device / "partition", absent) ? device.parent_path() : device;
+}
+
+bool begins_with(const fs::path& file, std::string_view words) {
+  std::string line;
+  return std::getline(std::ifstream(file), line) && line.starts_with(words);
+}
+
+bool is_device_in_memory(const fs::path& link, int layers) {
+  const fs::path device = whole_device_at(link);
   const std::string name = device.filename();
-  if (name.starts_with("ram") || name.starts_with("zram")) return true;
+  if (name.empty() || name.starts_with("ram") || name.starts_with("zram") || name.starts_with("nullb") ||
+      begins_with(device / "device/model", "scsi_debug"))
+    return true;
   if (std::string image; std::getline(std::ifstream(device / "loop/backing_file"), image)) {
     const bool is_private = access(image.c_str(), F_OK) != 0 && errno == EACCES;
     return is_in_memory(is_private ? fs::path(image).parent_path() : fs::path(image), layers + 1);
   }
   return std::ranges::any_of(entries_of(device / "slaves"),
                              [&](const fs::path& below) { return is_device_in_memory(below, layers); });
-}
-
-bool is_device_in_memory(dev_t number, int layers) {
-  return is_device_in_memory(fmt::format("/sys/dev/block/{}:{}", major(number), minor(number)), layers);
 }
 
 /// `devices` are all that a file system may lie on. If none was found, it could be anywhere.
@@ -144,16 +161,19 @@ bool is_in_memory(const fs::path& path, int layers) {
   struct stat entry {};
   if (layers > kMostLayers || statfs(path.c_str(), &system) != 0 || stat(path.c_str(), &entry) != 0)
     return true;
-  if (S_ISBLK(entry.st_mode)) return is_device_in_memory(entry.st_rdev, layers);
+  if (S_ISBLK(entry.st_mode)) return is_device_in_memory(link_of(entry.st_rdev), layers);
   if (!S_ISDIR(entry.st_mode)) return is_in_memory(path.parent_path(), layers);
   if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) return true;
-  if (system.f_type == BTRFS_SUPER_MAGIC) return is_btrfs_in_memory(path, layers);
-  const bool is_overlay = system.f_type == OVERLAYFS_SUPER_MAGIC;
-  if (!is_overlay && major(entry.st_dev) != 0) return is_device_in_memory(entry.st_dev, layers);
-
+  if (layers == 0 && access((path / kVouchingFile).c_str(), F_OK) == 0) return false;
   const Mount mount = mount_of(path);
   if (mount.ignores_flushes) return true;
-  if (std::ranges::count(kOfOtherMachines, mount.type) > 0) return false;
+  if (is_of_another_machine(mount)) return false;  // First, since Lustre makes up a device number.
+  const fs::path device = link_of(entry.st_dev);
+  if (mount.lacks_barriers && !begins_with(whole_device_at(device) / "queue/write_cache", "write through"))
+    return true;
+  if (system.f_type == BTRFS_SUPER_MAGIC) return is_btrfs_in_memory(path, layers);
+  const bool is_overlay = system.f_type == OVERLAYFS_SUPER_MAGIC;
+  if (!is_overlay && major(entry.st_dev) != 0) return is_device_in_memory(device, layers);
   if (leads_below(mount.source, system)) return is_in_memory(mount.source, layers + 1);
   return !is_overlay || lacks_block_map(path) ||
          is_any_in_memory(devices_with_room_for(bytes_of(system)), layers);
@@ -169,5 +189,10 @@ Descriptor make_nameless_file(const std::filesystem::path& dir) {
 }
 
 bool may_lie_in_memory(const std::filesystem::path& dir) { return is_in_memory(dir, 0); }
+
+bool may_be_shared(const std::filesystem::path& dir) {
+  const Mount mount = mount_of(dir);
+  return is_of_another_machine(mount) || mount.type.starts_with("fuse");
+}
 
 }  // namespace pagepool
