@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <map>
 #include <optional>
+#include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
 #include <set>
 #include <string>
@@ -20,6 +22,7 @@ namespace pagepool {
 namespace {
 
 enum RecordType : uint64_t { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
+constexpr uint64_t kNormalEntry = 0;
 
 /// As much of a protobuf message as the log's need: numbers in fields 1 to 3, and one field of bytes.
 struct Fields {
@@ -71,10 +74,11 @@ struct LogScan {
   StoredLog log;
   uint64_t term = 0;
   uint64_t vote = 0;
-  std::filesystem::path segment;  ///< The last one.
-  uint64_t sound_bytes = 0;       ///< Of that segment.
-  uint32_t checksum = 0;          ///< Of all up to there.
-  bool skips_records = false;     ///< More follows a record that is not sound.
+  std::filesystem::path segment;                       ///< The last one.
+  uint64_t sound_bytes = 0;                            ///< Of that segment.
+  uint32_t checksum = 0;                               ///< Of all up to there.
+  bool skips_records = false;                          ///< More follows a record that is not sound.
+  std::map<uint64_t, std::string>* entries = nullptr;  ///< If set, it gets their data by index.
 };
 
 void scan_segment(const std::filesystem::path& path, LogScan& scan) {
@@ -98,11 +102,15 @@ void scan_segment(const std::filesystem::path& path, LogScan& scan) {
     if (type == kMetadata) std::tie(log.member, log.cluster) = std::tuple(first, second);
     if (type == kState) std::tie(scan.term, scan.vote, log.committed) = std::tuple(first, second, third);
     if (type == kEntry) log.end = {.term = second, .index = third};
+    if (type == kEntry && scan.entries != nullptr) {
+      scan.entries->erase(scan.entries->lower_bound(third), scan.entries->end());
+      if (first == kNormalEntry) scan.entries->emplace(third, data.bytes);
+    }
     if (type == kSnapshot) log.end = std::max(log.end, {.term = second, .index = first});
   }
 }
 
-LogScan scan_log(const std::filesystem::path& data_dir) {
+LogScan scan_log(const std::filesystem::path& data_dir, std::map<uint64_t, std::string>* entries = nullptr) {
   const auto folder = data_dir / "member" / "wal";
   if (!std::filesystem::exists(folder)) return {};
   std::set<std::filesystem::path> segments;
@@ -111,9 +119,40 @@ LogScan scan_log(const std::filesystem::path& data_dir) {
   }
   // The newest segment may have no entry yet.
   while (segments.size() > 2) segments.erase(segments.begin());
-  LogScan scan;
+  LogScan scan{.entries = entries};
   for (const auto& segment : segments) scan_segment(segment, scan);
   return scan;
+}
+
+/// The values of one field, which holds bytes or a message.
+std::vector<std::string> all_of(const std::string& message, uint32_t field) {
+  std::vector<std::string> values;
+  for (protozero::pbf_reader reader(message); reader.next(field, protozero::pbf_wire_type::length_delimited);)
+    values.push_back(reader.get_string());
+  return values;
+}
+
+std::string one_of(const std::string& message, uint32_t field) {
+  std::vector<std::string> values = all_of(message, field);
+  return values.empty() ? std::string() : std::move(values.back());
+}
+
+/// The numbers are those of etcd's InternalRaftRequest, TxnRequest, Compare and RequestOp.
+std::optional<StoreTransaction> transaction_in(const std::string& entry) try {
+  const std::string request = one_of(entry, 6);
+  const std::string condition = one_of(request, 1);
+  if (condition.empty()) return std::nullopt;
+  StoreTransaction transaction{one_of(condition, 3)};
+  for (std::string& value : all_of(condition, 7)) transaction.expected = std::move(value);
+  for (const std::string& step : all_of(request, 2)) {
+    for (const std::string& put : all_of(step, 2))
+      transaction.puts.push_back({one_of(put, 1), one_of(put, 2)});
+    for (const std::string& keys : all_of(step, 3))
+      transaction.deletes.push_back({one_of(keys, 1), one_of(keys, 2)});
+  }
+  return transaction;
+} catch (const protozero::exception&) {
+  return std::nullopt;
 }
 
 /// With its length before it, and padded to whole words. The length's top byte tells of the padding.
@@ -132,6 +171,17 @@ std::string framed(RecordType type, const std::string& data, uint32_t checksum_b
 }  // namespace
 
 StoredLog read_stored_log(const std::filesystem::path& data_dir) { return scan_log(data_dir).log; }
+
+std::vector<StoreTransaction> logged_transactions(const std::filesystem::path& data_dir) {
+  std::map<uint64_t, std::string> entries;
+  const uint64_t committed = scan_log(data_dir, &entries).log.committed;
+  std::vector<StoreTransaction> transactions;
+  for (auto next = entries.begin(); next != entries.end() && next->first <= committed;
+       next = entries.erase(next)) {
+    if (auto transaction = transaction_in(next->second)) transactions.push_back(std::move(*transaction));
+  }
+  return transactions;
+}
 
 void commit_whole_log(const std::filesystem::path& data_dir) {
   const LogScan scan = scan_log(data_dir);

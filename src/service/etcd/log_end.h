@@ -3,6 +3,9 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <vector>
+
+#include "directory/store.h"
 
 namespace pagepool {
 
@@ -25,6 +28,10 @@ struct StoredLog {
 /// Reads the write-ahead log of a stopped etcd member. etcd has no way to tell this without voting, so
 /// version.h refuses a series whose format has not been checked.
 [[nodiscard]] StoredLog read_stored_log(const std::filesystem::path& data_dir);
+
+/// Those that the last two files of that log know to be committed, in order, whether their conditions held or
+/// not. etcd writes them to its database only some seconds later.
+[[nodiscard]] std::vector<StoreTransaction> logged_transactions(const std::filesystem::path& data_dir);
 
 /// Marks every entry in the log of a stopped member as committed. A new cluster that is forced from a disk
 /// drops the other entries, even those that its database has applied, and which later members would then

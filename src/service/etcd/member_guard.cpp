@@ -1,11 +1,13 @@
 #include "service/etcd/member_guard.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <future>
 #include <mutex>
 
+#include "directory/table/table.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/links/sockets.h"
 #include "runtime/system.h"
@@ -14,6 +16,7 @@
 #include "service/etcd/members.h"
 #include "service/etcd/peer_port.h"
 #include "service/etcd/rejoin.h"
+#include "service/etcd/spent_disk.h"
 #include "service/etcd/start_rule.h"
 #include "service/etcd/table_check.h"
 #include "service/etcd/version.h"
@@ -25,6 +28,13 @@ namespace {
 
 using State = MemberSighting::State;
 using Action = StartStep::Action;
+
+/// The same, unless something has been mounted at or above `folder`.
+std::pair<dev_t, ino_t> identity_of(const std::filesystem::path& folder) {
+  struct stat entry {};
+  std::ignore = stat(folder.c_str(), &entry);
+  return {entry.st_dev, entry.st_ino};
+}
 
 /// Holds the member's client port until etcd may have it, and tells other guards there what its disk holds.
 class Guard {
@@ -41,24 +51,24 @@ class Guard {
     std::ignore = listen_on(own.etcd_peer);
   }
 
-  /// Returns the token to start etcd with.
-  std::string wait_until_safe() {
+  /// Returns the token to start etcd with, or nothing if another disk has taken the place of the one it saw.
+  std::optional<std::string> wait_until_safe() {
     certificate_.write_to(folders_.tls);
+    const auto disk = identity_of(own_.etcd_data);
     // Whether these reach their own Unix socket depends on the gRPC that they were built with.
     if (version_.series == 4 && version_.patch >= 28) try_etcd();
     for (;; std::this_thread::sleep_for(cluster_.patience / 10)) {
       std::vector<MemberSighting> seen = survey();
-      if (removed_.exchange(false)) {
-        say("the others have removed this member: giving up its disk");
-        discard_disk();
-        continue;
-      }
+      if (identity_of(own_.etcd_data) != disk) return std::nullopt;
       check_stuck_members(seen);
       const StartStep step = next_start_step(seen, cluster_.place_of(own_));
       if (step.action != Action::kRejoin) say(step.reason + stray_vote(seen));
       if (step.action == Action::kCheckDisk) check_disk();
       if (step.action == Action::kOfferToFound) state_ = State::kFounding;
-      if (step.action == Action::kFound) std::filesystem::remove_all(folders_.voter / "member");
+      if (step.action == Action::kFound && exists(folders_.voter / "member")) {
+        give_up_disk(cluster_, folders_);
+        if (cluster_.place_of(own_) == 0) draw_nonce();
+      }
       if (step.action == Action::kFound || step.action == Action::kResume) break;
       if (step.action == Action::kResumeWithAll) {
         let_others_compare();
@@ -66,6 +76,7 @@ class Guard {
       }
       if (step.action == Action::kRejoin && join_quorum(seen, step.reason)) break;
     }
+    if (identity_of(own_.etcd_data) != disk) return std::nullopt;
     const std::scoped_lock lock(mutex_);
     return cluster_.token + nonce_;
   }
@@ -79,7 +90,10 @@ class Guard {
         throw Error(Status::invalid,
                     fmt::format("{} is running: stop it first, or leave out --alone", member.name));
       }
-      if (member.log > own_log().end && (member.cluster == 0 || member.cluster == own_log().cluster)) {
+      // An earlier --alone on a stale disk leaves a newer log with an older table.
+      const bool has_older_table = member.table != 0 && own_table().loads() && member.table < table_index_;
+      if (member.log > own_log().end && !has_older_table &&
+          (member.cluster == 0 || member.cluster == own_log().cluster)) {
         throw Error(Status::invalid, fmt::format("{} has a newer log: use --alone there", member.name));
       }
     }
@@ -96,6 +110,7 @@ class Guard {
 
   const TableCheck& own_table() {
     if (!table_) table_ = check_table_on_disk(folders_.voter, cluster_.pool);
+    table_index_ = table_->loads() ? table_->table->position().index : 0;
     return *table_;
   }
 
@@ -103,13 +118,15 @@ class Guard {
     if (std::exchange(said_, line) != line) cluster_.log(line);
   }
 
-  void discard_disk() {
-    const std::scoped_lock lock(mutex_);
-    std::error_code ignored;  // A full disk must still be emptied.
-    if (exists(folders_.voter / "member", ignored)) create_directory(folders_.used, ignored);
-    log_ = StoredLog{};
-    state_ = State::kWaiting;
-    std::filesystem::remove_all(folders_.voter);
+  void discard_disk(const TableCheck& successor, uint64_t cluster) {
+    {
+      const std::scoped_lock lock(mutex_);
+      log_ = StoredLog{};
+      state_ = State::kWaiting;
+    }
+    table_.reset();
+    table_index_ = 0;
+    give_up_disk(cluster_, folders_, successor, cluster);
   }
 
   /// The first member draws it, and the other founders take it from there. It gives each new cluster an id of
@@ -118,8 +135,9 @@ class Guard {
     const auto file = folders_.voter / "nonce";
     create_directories(folders_.voter);
     permissions(folders_.voter, std::filesystem::perms::owner_all);
-    if (!exists(file)) write_text(file, fmt::format("-{:x}", random_value<uint64_t>()));
     const std::scoped_lock lock(mutex_);
+    if (!exists(file))
+      write_text(file, nonce_.empty() ? fmt::format("-{:x}", random_value<uint64_t>()) : nonce_);
     nonce_ = read_text(file);
   }
 
@@ -165,6 +183,8 @@ class Guard {
 
   MemberSighting own_sighting() {
     const State state = state_;
+    // etcd would start from a removed member's disk, be turned away, and leave the rest waiting for its vote.
+    if (is_removed_) return {own_.name, state == State::kDamaged ? State::kWaiting : state};
     const StoredLog log = own_log();
     // etcd may have died before it logged anything, which leaves the disk as good as empty.
     const uint64_t cluster = log.end.empty() ? 0 : log.cluster;
@@ -180,6 +200,7 @@ class Guard {
                                    {"index", own.log.index},
                                    {"committed", own.committed},
                                    {"cluster", own.cluster},
+                                   {"table", table_index_.load()},
                                    {"nonce", nonce_},
                                    {"checking", own.state == State::kChecking},
                                    {"damaged", own.state == State::kDamaged},
@@ -198,16 +219,21 @@ class Guard {
             state,
             {described.at("term"), described.at("index")},
             described.value("committed", uint64_t{0}),
-            described.value("cluster", uint64_t{0})};
+            described.value("cluster", uint64_t{0}),
+            described.value("table", uint64_t{0})};
   }
 
   std::vector<MemberSighting> survey() {
+    is_turned_away_ = false;
     std::vector<std::future<MemberSighting>> looks;
     for (const DirectoryEntry& member : cluster_.members) {
       looks.push_back(std::async(std::launch::async, [this, &member] { return look_at(member); }));
     }
     std::vector<MemberSighting> seen(looks.size());
     std::ranges::transform(looks, seen.begin(), [](auto& look) { return look.get(); });
+    if (is_turned_away_ && !is_removed_) say("the others have removed this member, so its disk cannot vote");
+    is_removed_ = is_turned_away_.load();
+    seen[cluster_.place_of(own_)] = own_sighting();
     return seen;
   }
 
@@ -230,9 +256,7 @@ class Guard {
       return sighting_in(*guard);
     }
     if (!peer) return {member.name, State::kAbsent};
-    // A removal is committed before it is applied, so the others hold all that this disk does. etcd would
-    // start from it, be turned away, and leave the rest waiting for its vote.
-    if (peer->has_removed_caller) removed_ = true;
+    if (peer->has_removed_caller) is_turned_away_ = true;
     return {.name = member.name,
             .state = client.has_quorum() ? State::kServing : State::kRunning,
             .cluster = peer->cluster};
@@ -309,19 +333,13 @@ class Guard {
     const std::string& source = seen[*leader].name;
     const TableCheck table = check_table(members[*leader], cluster_.pool, Reading::kThroughQuorum);
     std::string fault = fmt::format("the pool's table does not load from {} ({})", source, table.problem);
-    const bool is_of_cluster = own_sighting().cluster == serving->cluster;
+    const bool is_of_cluster = !own_log().end.empty() && own_log().cluster == serving->cluster;
     if (table.loads()) {
       const Opinion opinion = members.opinion_of(*leader, all_pool_keys());
-      if (opinion.seconded && is_of_cluster && own_table().is_later_than(table)) {
-        say(fmt::format(
-            "this disk has a later table than the others, which have lost commits: waiting. Stop every "
-            "member and use --alone here, or to give those commits up, empty {}",
-            own_.etcd_data.string()));
-        return false;
-      }
       if (opinion.seconded) {
-        say(reason);
-        return rejoin(quorum);
+        const std::string objection = why_keep_disk(table, is_of_cluster);
+        say(objection.empty() ? reason : objection);
+        return objection.empty() && rejoin(quorum, table, serving->cluster);
       }
       if (!opinion.is_against()) return false;
       fault = fmt::format("the data of {} and {} differ", source, opinion.differing);
@@ -330,14 +348,31 @@ class Guard {
       return false;
     }
     // The one bad disk is another's, so this one is sound, and can tell what is right.
-    const bool can_tell = state_ != State::kDamaged && is_of_cluster;
+    const bool can_tell = state_ != State::kDamaged && is_of_cluster && !is_removed_;
     say(fmt::format(
         "{}: {}", fault,
         can_tell ? "starting from this disk" : "waiting, as this disk cannot tell which is right"));
     return can_tell;
   }
 
-  bool rejoin(EtcdGateway& quorum) {
+  /// Empty if the member may go on with the `others`' table.
+  std::string why_keep_disk(const TableCheck& others, bool is_of_cluster) {
+    if (is_of_cluster && own_table().loads() && !others.has_all_of(own_table())) {
+      return fmt::format(
+          "this disk has a later table than the others, which have lost commits: waiting. Stop every "
+          "member and use --alone here, or to give those commits up, empty {}",
+          own_.etcd_data.string());
+    }
+    if (!is_of_cluster && own_table().has_had_regions() && !others.has_had_regions()) {
+      return fmt::format(
+          "this disk has a pool's table, and the others have begun an empty one: waiting. If their disks "
+          "were not mounted, mount them and restart those members. If this pool was discarded, empty {}",
+          own_.etcd_data.string());
+    }
+    return {};
+  }
+
+  bool rejoin(EtcdGateway& quorum, const TableCheck& table, uint64_t cluster) {
     const auto series = series_of_others();
     if (!series) return false;
     check_etcd_will_join(*series);
@@ -347,7 +382,7 @@ class Guard {
       if (member.name != own_.name)
         others.emplace_back(member.etcd_client, certificate_, cluster_.patience * 4);
     }
-    return rejoin_as_learner(cluster_, own_, std::move(others), [this] { discard_disk(); });
+    return rejoin_as_learner(cluster_, own_, std::move(others), [&] { discard_disk(table, cluster); });
   }
 
   const EtcdCluster& cluster_;
@@ -358,7 +393,9 @@ class Guard {
   bool tried_etcd_ = false;
   std::string said_;
   std::optional<TableCheck> table_;
-  std::atomic<bool> removed_ = false;
+  std::atomic<uint64_t> table_index_ = 0;
+  std::atomic<bool> is_turned_away_ = false;  ///< In the survey that is under way.
+  std::atomic<bool> is_removed_ = false;      ///< By the last whole one.
   std::mutex mutex_;
   std::string nonce_;
   std::optional<StoredLog> log_;
@@ -377,7 +414,10 @@ void run_etcd_member(const EtcdCluster& cluster, const DirectoryEntry& own, bool
     become_voter(cluster, own, {"--force-new-cluster=true"});
   }
   EtcdCluster joined = cluster;
-  joined.token = Guard(cluster, own).wait_until_safe();
+  std::optional<std::string> token;
+  while (!(token = Guard(cluster, own).wait_until_safe()))
+    cluster.log(fmt::format("another disk is now at {}: beginning again", own.etcd_data.string()));
+  joined.token = *token;
   cluster.log("starting etcd");
   become_voter(joined, own);
 }

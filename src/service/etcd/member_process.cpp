@@ -14,6 +14,7 @@
 #include "runtime/descriptors.h"
 #include "runtime/system.h"
 #include "runtime/units.h"
+#include "service/disk_kind.h"
 #include "service/etcd/damaged_leader.h"
 
 namespace pagepool {
@@ -156,6 +157,14 @@ void become_owner_of_disk(const DirectoryEntry& own) {
 void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
   Arguments arguments = voter_command(cluster, own);
   arguments.insert(arguments.end(), more_flags.begin(), more_flags.end());
+  const std::filesystem::path data = MemberFolders(own.etcd_data).voter;
+  if (create_directories(data)) permissions(data, std::filesystem::perms::owner_all);
+  // By its name, etcd would write to and purge a disk that is mounted there later.
+  const Descriptor disk = open_file(data, O_RDONLY | O_DIRECTORY);
+  if (fcntl(disk.get(), F_SETFD, 0) != 0) throw_errno("cannot run etcd");
+  arguments.push_back(fmt::format("--data-dir=/proc/self/fd/{}", disk.get()));
+  if (may_lie_in_memory(data.parent_path()))
+    arguments.push_back(fmt::format("--advertise-client-urls={},{}", url_of(own.etcd_client), kInMemoryUrl));
   Arguments environment = clean_environment();
   const std::filesystem::path sockets = MemberFolders(own.etcd_data).sockets;
   EtcdFront front(certificate_of(own, cluster.secret), sockets, begin_check_of_database);

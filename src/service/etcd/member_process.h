@@ -12,6 +12,10 @@
 
 namespace pagepool {
 
+/// A member whose data may not outlast a power cut adds this to its client addresses. etcd publishes those to
+/// all members at each start, before it serves.
+inline constexpr const char* kInMemoryUrl = "unix://in-memory:0";
+
 [[nodiscard]] std::string url_of(const Address& address);
 
 /// The one that `own` presents on both of its ports.

@@ -129,7 +129,7 @@ bool rejoin_as_learner(const EtcdCluster& cluster, const DirectoryEntry& own, st
   MemberList membership(std::move(others), cluster.log);
   const MemberFolders folders(own.etcd_data);
   if (!make_way_for_learner(membership, cluster, own)) return false;
-  // The disk goes only once the removal is committed, because the others then hold all that it did.
+  // The disk goes only once the removal is committed, because its vote is then needed no more.
   if (!remove_former_selves(membership, own)) return false;
   discard_disk();
   const auto added =

@@ -27,6 +27,7 @@ struct MemberSighting {
   LogEnd log;                      ///< If it is checking, waiting or starting.
   uint64_t committed = 0;          ///< If it is damaged, the last index that its disk knows to be committed.
   uint64_t cluster = 0;            ///< As in StoredLog. 0 if it is not known.
+  uint64_t table = 0;              ///< If it has checked its disk: the index of the pool's table there.
   bool has_damaged_table = false;  ///< If it is running: the pool's table is shown not to load from it.
 };
 

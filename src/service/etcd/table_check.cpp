@@ -6,6 +6,7 @@
 #include "directory/log/reader.h"
 #include "runtime/cache_files.h"
 #include "service/etcd/database_file.h"
+#include "service/etcd/log_end.h"
 #include "service/etcd/members.h"
 
 namespace pagepool {
@@ -23,9 +24,9 @@ bool has_flipped_log_key(const StoreKeys& keys, const StoreRead& read, const Sto
 }
 
 TableCheck load_table(PoolId pool, const std::function<std::optional<StoreAnswer>(const StoreRead&)>& read) {
-  Table table;
+  const auto table = std::make_shared<Table>();
   const StoreKeys keys(pool);
-  LogReader reader(keys, table);
+  LogReader reader(keys, *table);
   while (const auto answer = read(reader.next_read())) {
     const bool has_flipped_key = has_flipped_log_key(keys, reader.next_read(), *answer);
     const LogReader::Progress progress = reader.on_answer(*answer);
@@ -35,7 +36,7 @@ TableCheck load_table(PoolId pool, const std::function<std::optional<StoreAnswer
     if (has_flipped_key) return {TableCheck::Outcome::kDamaged, "a key of the directory's log is damaged"};
     const Head& head = reader.head();
     if (progress == LogReader::Progress::kCurrent)
-      return {TableCheck::Outcome::kLoads, {}, head.position.term, head.commits, head.position.index};
+      return {TableCheck::Outcome::kLoads, {}, head.position.term, head.commits, table};
   }
   return {TableCheck::Outcome::kUnknown, "it does not answer"};
 }
@@ -62,9 +63,26 @@ bool has_stray_later_head(const DatabaseKeys& keys, std::string key) {
 
 TableCheck unreadable() { return {TableCheck::Outcome::kUnknown, "etcd's database cannot be read"}; }
 
-TableCheck check_database(std::string_view database, PoolId pool) {
-  const auto keys = keys_in_database(database);
+/// No two heads are the same, so those that the database has already, or that failed, are passed over.
+void catch_up(DatabaseKeys& keys, const std::string& head, std::span<const StoreTransaction> logged) {
+  for (const StoreTransaction& transaction : logged) {
+    const auto stored = keys.find(head);
+    const bool holds = stored == keys.end() ? !transaction.expected : transaction.expected == stored->second;
+    if (transaction.key != head || !holds) continue;
+    for (const KeyValue& put : transaction.puts) keys[put.key] = put.value;
+    for (const KeyRange& range : transaction.deletes) {
+      if (range.first < range.end) keys.erase(keys.lower_bound(range.first), keys.lower_bound(range.end));
+    }
+  }
+}
+
+TableCheck check_database(std::string_view database, PoolId pool,
+                          std::span<const StoreTransaction> logged = {}) {
+  auto keys = keys_in_database(database);
   if (!keys) return {TableCheck::Outcome::kDamaged, "etcd's database is malformed"};
+  const std::string head = StoreKeys(pool).head();
+  const bool has_flipped_head = has_stray_later_head(*keys, head);
+  catch_up(*keys, head, logged);
   TableCheck table = load_table(pool, [&](const StoreRead& read) {
     StoreAnswer answer{.outcome = StoreOutcome::kDone};
     auto next = keys->lower_bound(read.keys.first);
@@ -74,12 +92,21 @@ TableCheck check_database(std::string_view database, PoolId pool) {
     answer.more = next != end;
     return answer;
   });
-  if (table.loads() && has_stray_later_head(*keys, StoreKeys(pool).head()))
+  if (table.loads() && has_flipped_head)
     return {TableCheck::Outcome::kDamaged, "the key of the directory's latest commit is damaged"};
   return table;
 }
 
 }  // namespace
+
+bool TableCheck::is_empty() const { return loads() && commits == 0 && table->position().index == 0; }
+
+bool TableCheck::has_had_regions() const { return loads() && table->totals().newest_region != 0; }
+
+bool TableCheck::has_all_of(const TableCheck& other) const {
+  return loads() && other.loads() && table->extends(other.table->position()) &&
+         (term != other.term || commits >= other.commits);
+}
 
 TableCheck check_table(EtcdGateway& member, PoolId pool, Reading reading) {
   return load_table(pool, [&](const StoreRead& read) -> std::optional<StoreAnswer> {
@@ -94,10 +121,13 @@ TableCheck check_table(EtcdGateway& member, PoolId pool, Reading reading) {
 // A bad sector would kill a process that had mapped the file.
 TableCheck check_table_on_disk(const std::filesystem::path& data_dir, PoolId pool) try {
   const std::filesystem::path path = data_dir / "member/snap/db";
-  if (!exists(path)) return {TableCheck::Outcome::kLoads};
+  if (!exists(path)) {
+    if (!read_stored_log(data_dir).end.empty()) return unreadable();
+    return {.outcome = TableCheck::Outcome::kLoads, .table = std::make_shared<Table>()};
+  }
   std::string database(file_size(path), '\0');
   database.resize(read_fully(open_file(path, O_RDONLY), std::as_writable_bytes(std::span(database)), path));
-  return database.empty() ? unreadable() : check_database(database, pool);
+  return database.empty() ? unreadable() : check_database(database, pool, logged_transactions(data_dir));
 } catch (const std::runtime_error&) {
   return unreadable();
 }

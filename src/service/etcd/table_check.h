@@ -3,12 +3,15 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
 #include "runtime/system.h"
 #include "service/etcd/cluster.h"
 #include "service/etcd/gateway.h"
 
 namespace pagepool {
+
+class Table;
 
 struct TableCheck {
   enum class Outcome : uint8_t {
@@ -22,19 +25,21 @@ struct TableCheck {
   // Of its head, if it loads.
   uint64_t term = 0;
   uint64_t commits = 0;
-  uint64_t index = 0;
+  std::shared_ptr<const Table> table;  ///< Likewise.
 
   [[nodiscard]] bool loads() const { return outcome == Outcome::kLoads; }
   [[nodiscard]] bool is_damaged() const { return outcome == Outcome::kDamaged; }
-  [[nodiscard]] bool is_later_than(const TableCheck& other) const {
-    return std::pair(index, commits) > std::pair(other.index, other.commits);
-  }
+  /// No directory has ever led.
+  [[nodiscard]] bool is_empty() const;
+  [[nodiscard]] bool has_had_regions() const;
+  /// Both load, and this one's history has every commit of the other. They must be of one cluster.
+  [[nodiscard]] bool has_all_of(const TableCheck& other) const;
 };
 
 enum class Reading : bool { kThroughQuorum, kAlone };
 
 [[nodiscard]] TableCheck check_table(EtcdGateway& member, PoolId pool, Reading reading);
-/// On the disk of a member that is stopped. An empty table loads.
+/// On the disk of a member that is stopped, with the commits that are only in its log. An empty table loads.
 [[nodiscard]] TableCheck check_table_on_disk(const std::filesystem::path& data_dir, PoolId pool);
 /// `body` holds that of the request in which etcd's leader sends its database.
 [[nodiscard]] TableCheck check_table_in_request(const Descriptor& body, PoolId pool);
