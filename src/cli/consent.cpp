@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "base/standard_error.h"
+#include "protocol/agreement.h"
 
 namespace pagepool {
 
@@ -25,6 +26,11 @@ void Consent::ask(std::string_view loss, std::string_view question) {
   absl::StripAsciiWhitespace(&answer);
   absl::AsciiStrToLower(&answer);
   if (answer != "y" && answer != "yes") throw std::runtime_error("not confirmed, so nothing was changed");
+}
+
+nlohmann::json agreement_to(const nlohmann::json& shown) {
+  const std::string text = shown.dump();
+  return text.size() <= kLongestAgreedList ? shown : nlohmann::json(fingerprint_of_list(text));
 }
 
 }  // namespace pagepool

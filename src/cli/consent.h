@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
 #include <string_view>
 
 namespace pagepool {
@@ -17,5 +18,8 @@ struct Consent {
   /// refused.
   void require(std::string_view loss, std::string_view question) const;
 };
+
+/// What a command passes back for a list of servers or regions that its dry run has shown.
+[[nodiscard]] nlohmann::json agreement_to(const nlohmann::json& shown);
 
 }  // namespace pagepool

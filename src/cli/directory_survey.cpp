@@ -1,8 +1,11 @@
 #include "cli/directory_survey.h"
 
+#include <set>
+
 #include "cli/directory_check.h"
 #include "runtime/units.h"
 #include "service/etcd/gateway.h"
+#include "service/etcd/member_process.h"
 
 namespace pagepool {
 namespace {
@@ -37,7 +40,8 @@ json describe_stranger(const Config& config, const json& member) {
   return describe(member.at("name"), nullptr, {}, votes);
 }
 
-json list_directories(const Config& config, const std::string& own_name) {
+/// `in_memory` gets the members whose data may not outlast a power cut.
+json list_directories(const Config& config, const std::string& own_name, std::set<std::string>& in_memory) {
   std::vector<std::pair<std::future<DirectoryProbe>, std::future<json>>> answers;
   answers.reserve(config.directories.size());
   for (const DirectoryEntry& entry : config.directories) {
@@ -56,6 +60,8 @@ json list_directories(const Config& config, const std::string& own_name) {
     for (const json& member : known) {
       // A founder has no name until it has started.
       const std::string name = member.value("name", "");
+      if (std::ranges::count(member.value("clientURLs", std::vector<std::string>()), kInMemoryUrl) > 0)
+        in_memory.insert(name);
       if (!name.empty() && !member.value("isLearner", false) &&
           std::ranges::count(config.directories, name, &DirectoryEntry::name) == 0)
         strangers[name] = member;
@@ -83,7 +89,8 @@ std::shared_future<DirectorySurvey::Result> DirectorySurvey::current() {
 
 DirectorySurvey::Result DirectorySurvey::survey() const {
   const Instant began = clock_now();
-  const json listed = list_directories(config_(), own_name_);
+  std::set<std::string> in_memory;
+  const json listed = list_directories(config_(), own_name_, in_memory);
   const auto count = [&](const char* field) -> size_t {
     return std::count_if(listed.begin(), listed.end(),
                          [&](const json& row) -> bool { return row.at(field); });
@@ -92,7 +99,9 @@ DirectorySurvey::Result DirectorySurvey::survey() const {
   const size_t all = listed.size();
   const bool at_risk =
       count("runs") < std::min<size_t>(2, all) || count("etcd_in_quorum") < std::min(all / 2 + 2, all);
-  return {{{"directories", listed}, {"directories_at_risk", at_risk}}, began, clock_now()};
+  return {{{"directories", listed}, {"directories_at_risk", at_risk}, {"etcd_in_memory", in_memory}},
+          began,
+          clock_now()};
 }
 
 std::string DirectorySurvey::Result::text() const {

@@ -12,10 +12,10 @@
 
 #include "base/mix.h"
 #include "cli/daemon.h"
-#include "cli/disk_kind.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/own_clock.h"
 #include "service/counterfoils.h"
+#include "service/disk_kind.h"
 
 namespace pagepool {
 namespace {
@@ -167,17 +167,27 @@ Keeping Parking::keeping() const {
   if (const std::pair<uint64_t, uint64_t> mount(entry.st_dev, disk.f_blocks); known_disk_ != mount) {
     if (may_lie_in_memory(dir)) return keeping;
     known_disk_ = mount;
+    is_shared_ = may_be_shared(dir);
   }
   static const uint64_t boot = own_boot();
   // Each overlay and each subvolume has a device number of its own, but the size of the disk below it.
   const bool is_a_view = disk.f_type == OVERLAYFS_SUPER_MAGIC || disk.f_type == BTRFS_SUPER_MAGIC;
-  keeping.disk = mix_bits(boot + (is_a_view ? disk.f_blocks : entry.st_dev)) | 1U;
+  // And an export has nothing but its size in common from one mount of it to the next.
+  const uint64_t name =
+      is_shared_ ? disk.f_blocks * disk.f_frsize : boot + (is_a_view ? disk.f_blocks : entry.st_dev);
+  keeping.disk = mix_bits(name) | 1U;
   keeping.free_bytes = disk.f_bavail * disk.f_frsize;
   keeping.free_bytes += room_taken_by(path_);  // Parking deletes that first.
   return keeping;
 }
 
+bool Parking::has_disk() const {
+  known_disk_ = {};
+  return keeping().disk != 0;
+}
+
 void Parking::reserve(bool is_wanted) const {
+  if (is_wanted && reservation_ == Reservation::kNone) known_disk_ = {};  // It may have been mounted anew.
   if (is_wanted && reservation_ == Reservation::kUnsupported) return;
   Descriptor file = std::exchange(reserved_, Descriptor());
   reservation_ = is_wanted ? Reservation::kRefused : Reservation::kNone;
@@ -203,6 +213,7 @@ uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece, const std::stop
   std::ignore = memory_.open(kOnDiskMark);  // Now, so that no finished file is given up for lack of it.
   const uint64_t bytes = write_pieces(memory_, path_, stretches_in_piece, cancel, vintages);
   read_pieces(path_, [](ParkedIndex& /*index*/) {});
+  if (!has_disk()) throw std::runtime_error("its folder may not outlast a power cut");
   mark_as_on_disk(stop);
   return bytes;
 }
@@ -244,6 +255,12 @@ std::function<void()> Parking::unmarker() const {
 void Parking::discard() const {
   memory_.remove(kOnDiskMark);
   unlink(path_.c_str());
+}
+
+FileIdentity Parking::file_identity() const {
+  struct stat entry {};
+  std::ignore = stat(path_.c_str(), &entry);
+  return {entry.st_dev, entry.st_ino, entry.st_ctim.tv_sec * 1'000'000'000 + entry.st_ctim.tv_nsec};
 }
 
 bool Parking::is_due_back() const {

@@ -11,6 +11,9 @@ namespace pagepool {
 inline constexpr const char* kDefaultParkDir = "/var/lib/pagepool";
 inline constexpr const char* kParkedExtension = ".parked";
 
+/// A device, an inode and the time of its last change. Zeros if there is no file.
+using FileIdentity = std::tuple<uint64_t, uint64_t, int64_t>;
+
 /// The file on disk that holds a server's memory while its machine is off. No shard may be running while it
 /// is written or read.
 class Parking {
@@ -23,6 +26,8 @@ class Parking {
   }
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Keeping keeping() const;
+  /// Whether the file would outlast a power cut. It looks afresh, where keeping() remembers.
+  [[nodiscard]] bool has_disk() const;
   /// Takes the room that park() would need now, or gives it back. keeping() has the outcome.
   void reserve(bool is_wanted) const;
   /// Returns the bytes that it wrote, once they would outlast a loss of power. Throws if it is cancelled.
@@ -45,6 +50,7 @@ class Parking {
   /// shard.
   [[nodiscard]] std::function<void()> unmarker() const;
   void discard() const;
+  [[nodiscard]] FileIdentity file_identity() const;
 
  private:
   uint64_t read_back() const;
@@ -54,7 +60,8 @@ class Parking {
   MemoryFolder& memory_;
   /// The device and size of the last file system that was found to be on a disk, which can take a write.
   mutable std::pair<uint64_t, uint64_t> known_disk_;
-  mutable Descriptor reserved_;  ///< A file with no name, so that its room is free once the process ends.
+  mutable bool is_shared_ = false;  ///< Of that one.
+  mutable Descriptor reserved_;     ///< A file with no name, so that its room is free once the process ends.
   mutable Reservation reservation_ = Reservation::kNone;
 };
 

@@ -71,7 +71,7 @@ void replace_file(const Parking& parking, const std::vector<Vintage>& vintages, 
 }  // namespace
 
 Prevails what_prevails(const Parking& parking, std::span<const ShardStats> shards) try {
-  const auto parked = is_admitted(shards) ? std::nullopt : parking.vintages();
+  const auto parked = parking.vintages();
   return parked ? which_prevails(shards, *parked) : Prevails::kMemory;
 } catch (const std::runtime_error& /*cannot_be_opened*/) {
   return Prevails::kNeither;
@@ -81,6 +81,26 @@ bool is_outdone(const Parking& parking, std::span<const ShardStats> shards) {
   if (!is_distrusted(shards)) return what_prevails(parking, shards) == Prevails::kFile;
   const Parked parked = parking.state();
   return parked.stop != 0 || parked.is_unparked;
+}
+
+OldParkedFile::OldParkedFile(const Parking& parking, const Endpoint::Log& log, bool is_as_in_memory)
+    : parking_(parking), log_(log), offered_(is_as_in_memory ? parking.file_identity() : FileIdentity()) {}
+
+void OldParkedFile::review(std::span<const ShardStats> shards) try {
+  const FileIdentity file = parking_.file_identity();
+  if (!is_admitted(shards) || reviewed_ == file) return;
+  const bool is_first = !std::exchange(reviewed_, file);
+  const auto vintages = parking_.vintages();
+  is_foreign_ = vintages && (vintages->empty() ? file != offered_ : !have_outlived(shards, *vintages));
+  if (is_foreign_) {
+    log_(fmt::format("keeps {}, which may have pages that this pool has never known",
+                     parking_.path().string()));
+  } else if ((is_first || vintages) && parking_.file_identity() == file) {
+    parking_.discard();
+  }
+} catch (const std::runtime_error& problem) {
+  is_foreign_ = true;
+  log_(fmt::format("keeps its parked file: {}", problem.what()));
 }
 
 void unpark(const Parking& parking, const Endpoint::Log& log) {
@@ -103,6 +123,11 @@ void read_again(const Parking& parking, std::span<const ShardStats> shards, cons
 void park(const Parking& parking, std::span<const ShardStats> shards, uint64_t stop, const Config& config,
           Bookmark seen, const Endpoint::Log& log) {
   const Prevails prevails = what_prevails(parking, shards);
+  if (!parking.has_disk()) {
+    log(fmt::format("does not park, because {} may not outlast a power cut. Mount a disk there",
+                    parking.path().parent_path().string()));
+    return std::this_thread::sleep_for(1s);
+  }
   if (prevails == Prevails::kMemory) {
     AdminClient admin(config, seen);
     return replace_file(parking, vintages_of(shards), stop, admin, log);

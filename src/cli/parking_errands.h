@@ -11,6 +11,24 @@ namespace pagepool {
 /// Whether the memory is older than the file, or a damaged copy of it.
 [[nodiscard]] bool is_outdone(const Parking& parking, std::span<const ShardStats> shards);
 
+/// Deletes a server's file once the pool has admitted it, if that pool can do without the file. Its disk may
+/// also be mounted later.
+class OldParkedFile {
+ public:
+  OldParkedFile(const Parking& parking, const Endpoint::Log& log, bool is_as_in_memory);
+
+  void review(std::span<const ShardStats> shards);
+  /// There is one that must stay.
+  [[nodiscard]] bool is_foreign() const { return is_foreign_; }
+
+ private:
+  const Parking& parking_;
+  const Endpoint::Log& log_;
+  FileIdentity offered_;  ///< Of the file whose pages the shards have shown to the pool.
+  std::optional<FileIdentity> reviewed_;
+  bool is_foreign_ = false;
+};
+
 /// For memory that holds nothing. It stays empty if the file is damaged.
 void unpark(const Parking& parking, const Endpoint::Log& log);
 /// For memory that is_outdone(). It goes only for a file that is sound.

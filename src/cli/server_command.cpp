@@ -105,8 +105,9 @@ class Chores {
  public:
   static constexpr Duration kInterval = 250ms;
 
-  Chores(const ServerProcess& server, MemoryFolder& memory, const Parking& parking, const Endpoint::Log& log)
-      : server_(server), memory_(memory), parking_(parking), log_(log) {}
+  Chores(const ServerProcess& server, MemoryFolder& memory, const Parking& parking, const Endpoint::Log& log,
+         bool is_on_disk)
+      : server_(server), memory_(memory), parking_(parking), log_(log), old_file_(parking, log, is_on_disk) {}
 
   void run_if_due() {
     if (clock_now() >= due_) run();
@@ -114,17 +115,17 @@ class Chores {
 
   void run() {
     due_ = clock_now() + kInterval;
-    parking_.reserve(!every_shard(server_, needs_no_disk));
-    server_.set_keeping(parking_.keeping());
+    const std::vector<ShardStats> shards = stats_of(server_);
+    if (!std::ranges::all_of(shards, has_never_joined)) memory_.set_kept(true);
+    old_file_.review(shards);
+    parking_.reserve(!std::ranges::all_of(shards, needs_no_disk));
+    Keeping keeping = parking_.keeping();
+    keeping.has_foreign_file = old_file_.is_foreign();
+    server_.set_keeping(keeping);
     server_.counterfoils().renew();  // Or a mere `touch` would cost the next process its pages.
     reap_earlier_memory_holder();
     if (!std::exchange(is_full_, memory_.is_full()) && is_full_)
       log_(fmt::format("{} is full, so writes may fail until it has room", memory_.dir()));
-    if (is_off_disk_) return;
-    const std::vector<ShardStats> shards = stats_of(server_);
-    if (!std::ranges::all_of(shards, has_never_joined)) memory_.set_kept(true);
-    is_off_disk_ = is_admitted(shards);
-    if (is_off_disk_) parking_.discard();
   }
 
  private:
@@ -134,7 +135,7 @@ class Chores {
   const Endpoint::Log& log_;
   Instant due_{};
   bool is_full_ = false;
-  bool is_off_disk_ = false;
+  OldParkedFile old_file_;
 };
 
 /// A signal to stop, which holds until the server has exited or an operator has cancelled its drain.
@@ -324,11 +325,13 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
         read_again(parking, shards, log);
       continue;
     }
-    Chores chores(server, memory, parking, log);
+    Chores chores(server, memory, parking, log, is_on_disk);
     Stop stop(config, server, profile.server, signals, chores, log, is_on_disk);
     const Evicted told = attend(server, stop, chores);
     const bool may_be_the_last = !parked.is_unparked && !every_shard(server, distrusts_nothing);
-    memory.set_kept(told.errand != Errand::kNone || may_be_the_last);
+    // Without it, the next process would take itself for one after the power cut, and end the stop.
+    const bool awaits_the_cut = parked.stop != 0 && every_shard(server, has_never_joined);
+    memory.set_kept(told.errand != Errand::kNone || may_be_the_last || awaits_the_cut);
     if (told.errand == Errand::kNone) return Exit::kOk;
     if (stop.is_asked()) std::ignore = raise(SIGTERM);  // It is held back, and so outlasts the errand.
     if (told.errand == Errand::kRestart) {

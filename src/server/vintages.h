@@ -23,9 +23,22 @@ enum class Prevails : uint8_t { kMemory, kFile, kNeither };
   return vintages;
 }
 
+/// Whether the pool that admitted these shards has had the file's ids, and so knows what it can do without.
+/// One that began anew, or from an old etcd, does not. A file with no vintages may be of any.
+[[nodiscard]] inline bool have_outlived(std::span<const ShardStats> shards, std::span<const Vintage> file) {
+  const auto is_outlived = [&](const Vintage& parked) {
+    const auto is_later = [&](const ShardStats& shard) {
+      const Vintage& own = shard.vintage;
+      return own.life == parked.life && own.shard > parked.shard;
+    };
+    return parked.shard == kNoShard || std::ranges::any_of(shards, is_later);
+  };
+  return !file.empty() && std::ranges::all_of(file, is_outlived);
+}
+
 [[nodiscard]] inline Prevails which_prevails(std::span<const ShardStats> shards,
                                              std::span<const Vintage> file) {
-  if (is_admitted(shards)) return Prevails::kMemory;
+  if (is_admitted(shards)) return have_outlived(shards, file) ? Prevails::kMemory : Prevails::kNeither;
   if (shards.size() != file.size()) return Prevails::kNeither;
   bool needs_memory = false;
   bool needs_file = false;

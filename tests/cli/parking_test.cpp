@@ -8,6 +8,7 @@
 
 #include "protocol/codec.h"
 #include "server/vintages.h"
+#include "service/disk_kind.h"
 #include "tests/cli/outcomes.h"
 
 namespace pagepool {
@@ -88,6 +89,25 @@ TEST_F(ParkedMemory, ReplacesOrIsReplacedOnlyByWhatIsAsLateInEveryShard) {
   EXPECT_EQ(which_prevails(std::array{at(3, 9), ShardStats{.keeps_distrusted_memory = true}}, file),
             Prevails::kNeither);
   EXPECT_EQ(which_prevails(std::array{at(3, 9), at(4, 9)}, {}), Prevails::kNeither) << "a file of 0.4.0";
+}
+
+TEST_F(ParkedMemory, IsOutlivedOnlyByLaterIdsOfItsOwnPool) {
+  const auto admitted = [](uint64_t life, uint32_t shard) {
+    return std::array{ShardStats{.has_been_member = true, .vintage = {LifeId{life}, ShardId{shard}}}};
+  };
+  const std::vector<Vintage> file{{LifeId{1}, ShardId{3}, 9}, {}};
+  EXPECT_EQ(which_prevails(admitted(1, 4), file), Prevails::kMemory);
+  EXPECT_EQ(which_prevails(admitted(2, 4), file), Prevails::kNeither) << "etcd has begun anew";
+  EXPECT_EQ(which_prevails(admitted(1, 3), file), Prevails::kNeither) << "etcd is old";
+  EXPECT_EQ(which_prevails(admitted(1, 4), {}), Prevails::kNeither) << "a file of 0.4.0";
+}
+
+TEST_F(ParkedMemory, NeverCountsAsParkedOnATmpfs) {
+  write_with_holes("a", 6);
+  write_text(tmpfs / kVouchingFile, "");
+  const Parking unmounted(tmpfs.path(), "s0", memory);
+  EXPECT_THROW(unmounted.park(7), std::runtime_error);
+  EXPECT_EQ(unmounted.state().stop, 0);
 }
 
 TEST_F(ParkedMemory, HasNoDiskOnATmpfs) {
@@ -198,6 +218,45 @@ TEST_F(Layers, AreNoDiskIfTheyIgnoreFlushes) {
       "mount -t overlay overlay park -o lowerdir=below/low,upperdir=$PWD/below/up,workdir=below/work";
   EXPECT_TRUE(makes_a_disk(disk, overlay));
   EXPECT_FALSE(makes_a_disk(disk, overlay + ",volatile"));
+}
+
+TEST_F(Layers, AreNoDiskIfTheyNeverFlushItsCacheUnlessAnOperatorVouches) {
+  const std::string ext4 = "truncate -s 16M image; mkfs.ext4 -q image; mount image park -o loop";
+  EXPECT_TRUE(makes_a_disk(disk, ext4));
+  EXPECT_FALSE(makes_a_disk(disk, ext4 + ",nobarrier"));
+  EXPECT_TRUE(makes_a_disk(disk, ext4 + ",nobarrier; touch park/" + kVouchingFile));
+}
+
+// Lustre's is that of no block device.
+TEST_F(Layers, AreADiskOnLustreWhateverItsDeviceNumber) {
+  const auto listed_as = [](const std::string& type) {
+    return "mount --bind below park; mount -t tmpfs hidden /sys; mount -t tmpfs hidden /proc; "
+           "mkdir /proc/thread-self /proc/real; mount -t proc proc /proc/real; ln -s real/self /proc/self; "
+           "echo \"mds:/x $PWD/park " +
+           type + " rw 0 0\" > /proc/thread-self/mounts";
+  };
+  EXPECT_TRUE(makes_a_disk(disk, listed_as("lustre")));
+  EXPECT_FALSE(makes_a_disk(disk, listed_as("ext4")));
+}
+
+TEST_F(Layers, OfOneExportAreOneDisk) {
+  if (access("/dev/fuse", W_OK) != 0) GTEST_SKIP() << "this user cannot use FUSE here";
+  const auto disks = [&] {
+    EXPECT_TRUE(has_own_mounts());
+    const auto each = [&](const std::string& command) {
+      EXPECT_EQ(
+          Child({"sh", "-ec", "cd \"$0\"; for n in 1 2; do " + command + "; done", disk.path()}).wait().code,
+          0);
+    };
+    each("mkdir below$n park$n; bindfs below$n park$n");
+    const std::pair found(Parking(disk / "park1", "s0", memory).keeping().disk,
+                          Parking(disk / "park2", "s0", memory).keeping().disk);
+    each("umount -l park$n");
+    return found;
+  };
+  const auto [one, other] = std::async(std::launch::async, disks).get();
+  EXPECT_NE(one, 0);
+  EXPECT_EQ(one, other);
 }
 
 TEST_F(ParkedMemory, HoldsItsRoomOnDiskUntilItIsParked) {

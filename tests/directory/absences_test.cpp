@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/serving/shard_service.h"
+#include "protocol/agreement.h"
 #include "protocol/heartbeat_count.h"
 #include "tests/directory/mixed_stage.h"
 
@@ -286,12 +287,13 @@ TEST_F(Absences, ASecondStopLetsThePowerBeCutOnlyIfAParkedServerKeepsThePoolFrom
   };
   park_all();
   EXPECT_EQ(status()["may_switch_off"], true);
+  const uint64_t stop = shard("s3").join.parked_for;
+  kill("s3");  // It may be reading its disk.
   for (const char* name : {"s0", "s1", "s2"}) revive(name, 0, true);
   ask_again();
-  EXPECT_EQ(stop_again(), true);
-  kill("s3");  // It may be reading its disk.
-  run_for(100ms);
   EXPECT_EQ(stop_again(), false);
+  revive("s3", stop);
+  EXPECT_EQ(stop_again(), true);
 }
 
 TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
@@ -326,6 +328,29 @@ TEST_F(Absences, AStopOutlastsMachinesThatRunOnlyInTurn) {
   for (const char* name : kNames) revive(name, 0, true);
   run_for(1s);
   EXPECT_EQ(status()["stop"], nullptr);
+}
+
+TEST_F(Absences, AStopOutlastsRebootsOfOneMachineAfterAnother) {
+  park_all();
+  for (int round = 0; round < 2; ++round) {
+    for (const char* name : kNames) {
+      revive(name, 0, true);
+      ask_again();
+    }
+    ASSERT_EQ(status()["stop"]["parked"].size(), 4);
+    EXPECT_EQ(status()["may_switch_off"], true);
+    kill_leader();
+  }
+  for (const char* name : kNames) revive(name, 0, true);
+  ask_again();
+  EXPECT_EQ(status()["stop"], nullptr);
+}
+
+TEST_F(Absences, AStopIsRefusedWhileAServerKeepsAFileOfAnotherHistory) {
+  keeping.has_foreign_file = true;
+  run_for(1s);
+  EXPECT_EQ(status()["servers_with_foreign_files"], Json(kNames));
+  EXPECT_EQ(admin({{"command", "stop"}})["code"], "refused");
 }
 
 TEST_F(Absences, ADeathEndsNoStopWhileAServerThatWasBackIsOff) {
@@ -408,6 +433,28 @@ TEST_F(Absences, ACancelGivesUpNoServerThatStartedEmptyAfterItsDryRun) {
   EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"servers", plan["servers"]}})["code"], "refused");
   EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"waiting", Json::object()}})["code"], "refused");
   EXPECT_EQ(status()["stop"]["emptied"].size(), 3);
+}
+
+TEST_F(Absences, ACancelTakesAgreementToTheLossOfAnyNumberOfRegionsAndToNoMore) {
+  for (int count = 0; count < 100; ++count) create(std::string(60, 'r') + std::to_string(count), 64);
+  park_all();
+  const auto agreed_order = [&] {
+    Json order{{"command", "stop"}, {"cancel", true}, {"dry_run", true}};
+    const Json plan = admin(order);
+    for (const char* cost : {"lost", "waiting", "servers"})
+      order[cost] = fingerprint_of_list(plan[cost].dump());
+    order.erase("dry_run");
+    return order;
+  };
+  for (const char* name : {"s0", "s1", "s2"}) start_empty(name);
+  ask_again();
+  Json early = agreed_order();
+  start_empty("s3");
+  ask_again();
+  early["servers"] = kNames;
+  EXPECT_EQ(admin(early)["code"], "refused");
+  EXPECT_EQ(admin(agreed_order())["lost"].size(), 101);
+  EXPECT_EQ(status()["stop"], nullptr);
 }
 
 TEST_F(Absences, ACancelThatNamesNoServerGivesUpNone) {

@@ -43,6 +43,19 @@ TEST_F(VirtualMachines, JoinANewPoolOnlyWithAZoneUnderEveryLeader) {
   EXPECT_THAT(refusal_of("late", false), testing::HasSubstr("Give it --zone"));
 }
 
+TEST_F(VirtualMachines, WithoutZonesAreNamedByEveryLeaderOnceZonesAreRequired) {
+  settings.require_zones = false;
+  start(3);
+  ASSERT_EQ(refusal_of("early", false), "");
+  ASSERT_EQ(refusal_of("told", true), "");
+  EXPECT_EQ(status()["servers_without_zones"], Json::array());
+  ASSERT_EQ(admin({{"command", "settings"}, {"set", {{"require_zones", 1}}}}).at("ok"), true);
+  EXPECT_EQ(status()["servers_without_zones"], Json({"early"}));
+  kill_leader();
+  run_for(5s);
+  EXPECT_EQ(status()["servers_without_zones"], Json({"early"}));
+}
+
 TEST_F(VirtualMachines, ThatHaveBeenMembersOutlastAnEvictionOnceZonesAreRequired) {
   settings.require_zones = false;
   start(3);

@@ -45,7 +45,31 @@ class ParkedPool : public testing::Test {
     EXPECT_THAT(pool.run({"status"}).out,
                 testing::AllOf(testing::StartsWith("STOPPED"), testing::Not(testing::HasSubstr("down"))));
     for (const char* server : kServers) pool.signal(server, SIGTERM);
-    for (const char* server : kServers) ASSERT_TRUE(exits(pool, server) && !exists(pool.memory_of(server)));
+    for (const char* server : kServers) lose_power(server);
+  }
+
+  /// Once its process has ended.
+  void lose_power(const std::string& server) const {
+    ASSERT_TRUE(exits(pool, server));
+    remove_all(pool.memory_of(server));
+  }
+
+  void start_and_await_shards(const std::string& server) const {
+    const size_t logged = pool.log(server).size();
+    start(server);
+    ASSERT_TRUE(eventually([&] { return pool.log(server).find("offering", logged) != std::string::npos; }));
+  }
+
+  void fill() const {
+    pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+    pool.json({"get", "kept", files / "in"});
+  }
+
+  void end_directory() const {
+    for (const char* name : {"d0", "etcd0"}) {
+      pool.signal(name, SIGKILL);
+      ASSERT_TRUE(exits(pool, name));
+    }
   }
 
   void start_and_read() const {
@@ -111,6 +135,75 @@ TEST_F(ParkedPool, IsStartedAgainByUpThoughItsServersWereKilled) {
   start_and_read();
 }
 
+TEST_F(ParkedPool, StaysStoppedThoughAllItsProcessesAreRestarted) {
+  fill();
+  pool.json({"stop"});
+  for (const char* server : kServers) pool.signal(server, SIGTERM);
+  for (const char* server : kServers) ASSERT_TRUE(exits(pool, server));
+  for (const char* server : kServers) start_and_await_shards(server);
+  for (const char* server : kServers)
+    EXPECT_THAT(pool.log(server), testing::Not(testing::HasSubstr("has read")));
+  stop_and_switch_off();
+  start_and_read();
+}
+
+TEST_F(ParkedPool, KeepsFilesThatAreMountedLateFromAPoolThatHasBegunEmpty) {
+  fill();
+  stop_and_switch_off();
+  end_directory();
+  const std::filesystem::path table = pool.dir() / "etcd0";
+  const TemporaryFolder unmounted(pool.dir());
+  rename(table, unmounted / "etcd0");
+  for (const char* server : kServers) {
+    rename(file_of(server), unmounted / server);
+    start_and_await_shards(server);
+    rename(unmounted / server, file_of(server));
+  }
+  for (const char* name : {"etcd0", "d0"}) start(name);
+  ASSERT_TRUE(eventually([&] { return pool.status()["servers_with_foreign_files"].size() == 3; }));
+  const Finished check = pool.run({"status", "--check"});
+  EXPECT_EQ(check.code, 1);
+  EXPECT_THAT(check.out, testing::HasSubstr("ANOTHER HISTORY"));
+  EXPECT_THAT(pool.run({"stop"}), FailsWith(1, "another history"));
+
+  end_directory();
+  for (const char* server : kServers) {
+    pool.signal(server, SIGKILL);
+    lose_power(server);
+  }
+  remove_all(table);
+  rename(unmounted / "etcd0", table);
+  start_and_read();
+  EXPECT_TRUE(eventually([&] { return !exists(file_of("s0")); }));
+}
+
+TEST_F(ParkedPool, IsNotStoppedWhileItsTableLiesInMemory) {
+  const TemporaryFolder tmpfs{"/dev/shm"};
+  const std::filesystem::path table = pool.dir() / "etcd0";
+  end_directory();
+  copy(table / "voter", tmpfs / "voter", std::filesystem::copy_options::recursive);
+  remove_all(table);
+  create_directory_symlink(tmpfs.path(), table);
+  for (const char* name : {"etcd0", "d0"}) start(name);
+  ASSERT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
+  EXPECT_THAT(pool.run({"stop"}), FailsWith(1, "the etcd_data of d0"));
+  EXPECT_EQ(pool.status()["stop"], nullptr);
+  end_directory();
+}
+
+TEST_F(ParkedPool, GoesOnWithoutMoreRegionsThanACallCouldList) {
+  constexpr int kRegions = 20;
+  for (int count = 0; count < kRegions; ++count)
+    pool.json({"region", "create", std::string(240, 'r') + std::to_string(count), "--size", "4KiB"});
+  stop_and_switch_off();
+  for (const char* server : kServers) {
+    remove(file_of(server));
+    start(server);
+  }
+  ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["emptied"].size() == kServers.size(); }));
+  EXPECT_EQ(pool.json({"stop", "--cancel", "--yes"}).at("lost").size(), kRegions);
+}
+
 TEST_F(ParkedPool, IncludesAServerThatWasDrainingItself) {
   pool.json({"bench", "--region", "kept", "--size", "16MiB", "--fill-only", "--timeout", "60s"});
   pool.json({"get", "kept", files / "in"});
@@ -144,7 +237,7 @@ TEST_F(ParkedPool, GivesNoAllClearWhilePagesAreOnNoDiskThatItKnowsOf) {
   pool.json({"stop"});
   for (const std::string server : {page["primary"], page["backup"]}) {
     pool.signal(server, SIGTERM);
-    ASSERT_TRUE(exits(pool, server));
+    lose_power(server);
     remove(file_of(server));
     start(server);
   }
@@ -199,8 +292,7 @@ TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
   ASSERT_EQ(kill(pool.pid("s0"), SIGKILL), 0);
   ASSERT_TRUE(exits(pool, "s0"));
   const size_t logged = pool.log("s0").size();
-  pool.json({"up", "--dir", pool.dir(), "--restart", "s0", "--timeout", "0"});
-  ASSERT_TRUE(eventually([&] { return pool.log("s0").find("offering", logged) != std::string::npos; }));
+  start_and_await_shards("s0");
   stop_and_switch_off();
   EXPECT_THAT(pool.log("s0").substr(logged), testing::Not(testing::HasSubstr("parks its memory")));
 

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import shutil
 import signal
 import time
 from collections import Counter
@@ -128,6 +129,8 @@ def stop(pages: int, settings: list[str]) -> Figures:
         for name in pool.names("s"):
             pool.signal(name, signal.SIGTERM)
         processes.wait_until(lambda: all(map(has_ended, pool.pids("s"))), "the servers to end")
+        for file in pool.folder.glob("*.parked"):  # As the power cut would.
+            shutil.rmtree(Path("/dev/shm", file.stem))
         start = time.monotonic()
         pool.up()
         whole = processes.wait_until(lambda: pool.status()["every_page_has_two_copies"], "two copies")

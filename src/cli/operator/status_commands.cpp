@@ -85,6 +85,8 @@ Exit status(const Invocation& call, bool check) {
                        reply.value("missing_servers", json()).empty() &&
                        reply.value("pages_in_one_zone_unasked", uint64_t{0}) == 0 &&
                        reply.value("servers_with_deleted_memory", json()).empty() &&
+                       reply.value("servers_with_foreign_files", json()).empty() &&
+                       reply.value("servers_without_zones", json()).empty() &&
                        reply.value("servers_short_of_memory", json()).empty() && keys.empty();
   return check && !is_well ? Exit::kFailed : Exit::kOk;
 }

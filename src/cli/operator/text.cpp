@@ -84,6 +84,18 @@ TextRow health_lines(const json& status) {
                     "turn, and start it again.",
                     names_in(bare)));
   }
+  if (const json keepers = status.value("servers_with_foreign_files", json()); !keepers.empty()) {
+    lines.push_back(fmt::format(
+        "PARKED PAGES OF ANOTHER HISTORY: on {}. If disks were mounted late, kill every process, "
+        "remove the servers' memory, and start again. Otherwise remove the file that each log names.",
+        names_in(keepers)));
+  }
+  if (const json guests = status.value("servers_without_zones", json()); !guests.empty()) {
+    lines.push_back(fmt::format(
+        "NO ZONE: {} may be virtual machines, and one host may have both copies of a page. Restart "
+        "each in turn with --zone.",
+        names_in(guests)));
+  }
   if (const json small = status.value("servers_short_of_memory", json()); !small.empty()) {
     lines.push_back(
         fmt::format("SHORT OF MEMORY: regions have reserved more than there is on {}, so writes can fail. "

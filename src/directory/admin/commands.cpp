@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "directory/admin/admin.h"
+#include "directory/admin/agreement.h"
 #include "directory/serving/doubts.h"
 #include "directory/serving/losses.h"
 #include "directory/serving/pool_stop.h"
@@ -125,7 +126,7 @@ Json Admin::declare_dead(const Fields& fields) {
   const uint64_t roll_call = fields.number_or("roll_call", 0);
   Json reply = describe_losses(doomed, roll_call);
   for (const char* harm : {"lost", "waiting"}) {
-    if (fields.has(harm) && exceeds(reply[harm], fields.numbers(harm))) {
+    if (exceeds(reply, fields, harm)) {
       throw Rejection("refused", fmt::format("giving up on {} now costs more than was agreed, so nothing was "
                                              "changed. Run the command again to see what",
                                              server.name()));

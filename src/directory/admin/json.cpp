@@ -67,10 +67,4 @@ bool Fields::flag_or(const char* name, bool otherwise) const {
   return object_[name];
 }
 
-bool exceeds(const Json& pages, std::map<std::string, uint64_t> agreed) {
-  // Names were agreed to as they were shown.
-  const auto shown = Json::parse(to_text(pages)).get<std::map<std::string, uint64_t>>();
-  return std::ranges::any_of(shown, [&](const auto& region) { return region.second > agreed[region.first]; });
-}
-
 }  // namespace pagepool::directory

@@ -37,6 +37,7 @@ class Fields {
   [[nodiscard]] bool has(const char* name) const {
     return object_.contains(name) && !object_[name].is_null();
   }
+  [[nodiscard]] bool has_text(const char* name) const { return has(name) && object_[name].is_string(); }
   [[nodiscard]] bool has_number(const char* name) const { return has(name) && object_[name].is_number(); }
   [[nodiscard]] std::string text(const char* name) const;
   /// One string or more.
@@ -52,8 +53,5 @@ class Fields {
  private:
   Json object_;
 };
-
-/// Both give a number of pages for each region.
-[[nodiscard]] bool exceeds(const Json& pages, std::map<std::string, uint64_t> agreed);
 
 }  // namespace pagepool::directory

@@ -117,14 +117,24 @@ Json servers_short_of_memory(const Table& table) {
   return names;
 }
 
-Json servers_with_deleted_memory(const Term& term) {
+Json servers_that_report(const Term& term, bool Keeping::*trouble) {
   const auto says_so = [&](const ShardEntry* shard) {
     const std::optional<Keeping>& keeping = term.watch.contact(shard->id()).keeping;
-    return keeping && keeping->is_deleted;
+    return keeping && (*keeping).*trouble;
   };
   Json names = Json::array();
   for (const auto& [id, server] : term.table.servers()) {
     if (std::ranges::any_of(server.members, says_so)) names.push_back(server.name());
+  }
+  return names;
+}
+
+/// They joined before the pool required zones.
+Json servers_without_zones(const Term& term) {
+  Json names = Json::array();
+  for (const auto& [id, server] : term.table.servers()) {
+    if (term.settings.require_zones && !server.members.empty() && term.guests_without_zones.contains(id))
+      names.push_back(server.name());
   }
   return names;
 }
@@ -152,7 +162,9 @@ Json Admin::status(uint64_t roll_call) const {
               {"missing_servers", Json::array()},
               {"servers_with_old_keys", servers_with_old_keys()},
               {"agents_with_old_keys", agents_with_old_keys()},
-              {"servers_with_deleted_memory", servers_with_deleted_memory(term_)},
+              {"servers_with_deleted_memory", servers_that_report(term_, &Keeping::is_deleted)},
+              {"servers_with_foreign_files", servers_that_report(term_, &Keeping::has_foreign_file)},
+              {"servers_without_zones", servers_without_zones(term_)},
               {"servers_short_of_memory", servers_short_of_memory(table)},
               {"bare_metal", term_.settings.bare_metal},
               {"evictions_stopped", alert.empty() ? Json() : Json(alert)},

@@ -20,7 +20,11 @@ AbsenceStep step_shown_by(const Join& join, const ServerEntry* server) {
     return is_empty ? AbsenceStep::kEmptied : AbsenceStep::kParking;
   }
   if (join.parked_for != 0 && join.parked_for == record.absence.stop) return AbsenceStep::kParked;
-  if (join.is_unparked) return AbsenceStep::kUnparked;
+  if (join.is_unparked) {
+    const bool is_early =
+        record.absence.step == AbsenceStep::kParked && record.absence.process == join.process;
+    return is_early ? AbsenceStep::kParked : AbsenceStep::kUnparked;
+  }
   if (join.inherits) return AbsenceStep::kParking;
   // The first shard of a server takes the port that it was given, and the others the next ones.
   const auto first_port = [](const ShardProfile& shard) { return shard.address.port - shard.shard_index; };
@@ -88,6 +92,7 @@ std::vector<const ShardEntry*> emptied_shards(const Term& term) {
 void PoolStop::begin() {
   term_.outbox.note("pool_stopped");
   term_.add_event("pool_stopped", "the pool is stopped, and its servers park their memory on disk");
+  const uint64_t stop = term_.table.totals().index;
   for (const auto& [id, server] : term_.table.servers()) {
     const bool is_needed = std::ranges::any_of(
         server.evicted, [](const ShardEntry* shard) { return !shard->record.dead && !shard->runs.empty(); });
@@ -96,7 +101,7 @@ void PoolStop::begin() {
       return !shard->runs.empty() || !term_.watch.has_lost_touch(shard->id());
     });
     if (is_needed || takes_part) {
-      order_parking(server);
+      order_parking(server, stop);
     } else if (server.record.absence.step != AbsenceStep::kNone) {
       term_.put_absence(server, {});
     }
@@ -104,8 +109,8 @@ void PoolStop::begin() {
   }
 }
 
-void PoolStop::order_parking(const ServerEntry& server) {
-  term_.put_absence(server, {.step = AbsenceStep::kParking, .stop = term_.table.totals().index});
+void PoolStop::order_parking(const ServerEntry& server, uint64_t stop) {
+  term_.put_absence(server, {.step = AbsenceStep::kParking, .stop = stop});
 }
 
 void PoolStop::end(std::string_view reason) {
@@ -129,13 +134,27 @@ void PoolStop::on_join(LinkId link, const Join& join) {
   const bool is_news = term_.stop_call.hear(server.record.id, join, has_copies, link, arrival,
                                             term_.outbox.latest_arrival(term_.now()));
   if (step == AbsenceStep::kParking) {
-    if (absence.step != step) order_parking(server);
+    if (absence.step != step) order_parking(server, term_.table.totals().index);
     term_.outbox.send(link, errand_of(server));
     return term_.outbox.close(link);
   }
+  if (step == AbsenceStep::kParked && term_.stop_call.is_answer(arrival))
+    count_others_as_parked(absence.stop);
   if (absence.step == step && !is_news) return;
   if (absence.step != step) term_.put_absence(server, {.step = step, .stop = absence.stop});
   end_if_all_answer();
+}
+
+// A parked server has outlasted their starts, so those were reboots, and the power has yet to be cut. One
+// that was told to park again may have done so after the cut.
+void PoolStop::count_others_as_parked(uint64_t stop) {
+  for (const auto& [id, server] : term_.table.servers()) {
+    const Absence& absence = server.record.absence;
+    const uint64_t process = term_.stop_call.process_of(id);
+    if (absence.step != AbsenceStep::kUnparked || process == 0 || absence.stop < stop) continue;
+    term_.outbox.note("server_back_before_the_cut");
+    term_.put_absence(server, {.step = AbsenceStep::kParked, .process = process, .stop = absence.stop});
+  }
 }
 
 void PoolStop::end_if_all_are_back() {

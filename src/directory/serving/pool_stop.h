@@ -28,7 +28,8 @@ class PoolStop {
   void end_if_all_are_back();
 
  private:
-  void order_parking(const ServerEntry& server);
+  void order_parking(const ServerEntry& server, uint64_t stop);
+  void count_others_as_parked(uint64_t stop);
   void end_if_all_answer();
   [[nodiscard]] bool would_lose_pages() const;
 

@@ -21,6 +21,11 @@ bool StopCall::hear(ServerId server, const Join& join, bool has_copies, LinkId l
   return !had_answered;
 }
 
+uint64_t StopCall::process_of(ServerId server) const {
+  const auto found = callers_.find(server);
+  return found != callers_.end() ? found->second.process : 0;
+}
+
 bool StopCall::is_answered_by(ServerId server) const {
   const auto found = callers_.find(server);
   const auto answers = [&](const auto& listed) { return listed.second.arrival > began_; };

@@ -21,6 +21,10 @@ class StopCall {
   /// A new process begins the call again. Returns false if this shard had answered already.
   bool hear(ServerId server, const Join& join, bool has_copies, LinkId link, Arrival arrival, Arrival now);
 
+  /// Whether a link that arrived then was opened after every process that has been heard had begun.
+  [[nodiscard]] bool is_answer(Arrival arrival) const { return arrival > began_; }
+  /// The last that was heard, or zero.
+  [[nodiscard]] uint64_t process_of(ServerId server) const;
   /// By every shard of one process.
   [[nodiscard]] bool is_answered_by(ServerId server) const;
   /// Whether the last process that was heard has run since the last `stop`.

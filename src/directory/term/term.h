@@ -48,6 +48,8 @@ class Term {
   /// The operator whose command is being run, who is then the asker of every event.
   LinkId commander{};
   StopCall stop_call;
+  /// The servers that may be in virtual machines and were given no zone, by their last Joins.
+  absl::btree_set<ServerId> guests_without_zones;
 
   /// Whether it is drained until an operator says otherwise.
   [[nodiscard]] bool stays_drained(const ServerEntry& server) const {

@@ -1,7 +1,5 @@
 """After a stop, the first server that is back is cut off from the leader. With --control, from a standby."""
 
-import signal
-
 from tests.open_bugs.harness.checks import CONTROL, need, verdict, within
 from tests.open_bugs.harness.daemons import Site
 
@@ -11,7 +9,7 @@ for n in range(4):
 p.need_up(4)
 p.fill_for_bench("b", "8MiB")
 p.run("stop")
-p.kill("s0", "s1", "s2", "s3", how=signal.SIGTERM)
+p.kill("s0", "s1", "s2", "s3")
 p.start_again("s0")
 need("return", lambda: "s0" in p.status()["stop"].get("unparked", ()))
 leader = next(n for n in range(3) if "leading from" in p.log(f"d{n}"))

@@ -19,6 +19,7 @@ class RepeatedCutsTrial final : private FilledPool {
     POOL_CHECK(pool_.admin().ask({{"command", "stop"}}).at("ok") == true, "the stop is refused");
     await([&] { return status().at("may_switch_off") == true; }, "some server does not park");
     parked_ = pool_.running_servers();
+    if (random_.percent(30)) reboot_in_turn();
     for (uint64_t cuts = 2 + random_.below(6); cuts > 0; --cuts) {
       cut_power();
       start_some();
@@ -38,6 +39,15 @@ class RepeatedCutsTrial final : private FilledPool {
 
  private:
   [[nodiscard]] Json status() { return pool_.admin().ask({{"command", "status"}}); }
+
+  void reboot_in_turn() {
+    for (Server*& server : parked_) {
+      pool_.stop(*server, Server::State::kKilled);
+      server = &errands_.unpark(*server);
+      world_.run_for(3 * pool_.settings().takeover);
+      POOL_CHECK(status().at("may_switch_off") == true, "reboots take back the all-clear");
+    }
+  }
 
   void cut_power() {
     for (Server* server : pool_.running_servers()) pool_.stop(*server, Server::State::kKilled);
