@@ -1,8 +1,10 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <iterator>
 #include <thread>
 
 #include "base/check.h"
+#include "checks/overlaps.h"
 #include "runner.h"
 #include "trial.h"
 
@@ -25,17 +27,11 @@ Tally run_seed(uint64_t seed, std::string_view kind, bool prints_digest) {
   return result.tally;
 }
 
-/// Prints the branches that the file at `path` lists, one a line, and no seed reached. True if there are
-/// none.
-bool reached_all(const std::string& path, const Tally& tally) {
-  bool reached = true;
-  std::ifstream file(path);
-  for (std::string branch; file >> branch;) {
-    if (tally.contains(branch)) continue;
-    fmt::print("never reached: {}\n", branch);
-    reached = false;
-  }
-  return reached;
+/// Prints those of `wanted` that no seed reached. True if there are none.
+bool reached_all(std::vector<std::string> wanted, const Tally& tally) {
+  std::erase_if(wanted, [&](const std::string& name) { return tally.contains(name); });
+  for (const std::string& name : wanted) fmt::print("never reached: {}\n", name);
+  return wanted.empty();
 }
 
 int run(int argc, char** argv) {
@@ -44,6 +40,7 @@ int run(int argc, char** argv) {
   bool trace = false;
   bool counts = false;
   bool digests = false;
+  bool pairs = false;
   std::string branches;
   std::string kind;
   app.add_option("--first", batch.first, "The first seed")->capture_default_str();
@@ -54,6 +51,7 @@ int run(int argc, char** argv) {
   app.add_option("--most-failures", batch.most_failures, "Stop after this many")->capture_default_str();
   app.add_option("--branches", branches, "Fail unless each branch in this file is reached")
       ->check(CLI::ExistingFile);
+  app.add_flag("--pairs", pairs, "Fail unless every two activities that can meet have met");
   app.add_option("--kind", kind, "Run this kind of trial alone, with every seed")
       ->check(CLI::IsMember(kinds_of_trial()));
   app.add_flag_callback(
@@ -78,7 +76,10 @@ int run(int argc, char** argv) {
                kind.empty() ? "" : " --kind " + kind);
     return 1;
   }
-  return branches.empty() || reached_all(branches, result.tally) ? 0 : 1;
+  std::ifstream file(branches);
+  std::vector<std::string> wanted{std::istream_iterator<std::string>(file), {}};
+  if (pairs) std::ranges::transform(possible_meetings(), std::back_inserter(wanted), &Meeting::name);
+  return reached_all(std::move(wanted), result.tally) ? 0 : 1;
 }
 
 }  // namespace

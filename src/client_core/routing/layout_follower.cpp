@@ -1,5 +1,7 @@
 #include "client_core/routing/layout_follower.h"
 
+#include "base/slices.h"
+
 namespace pagepool {
 namespace {
 
@@ -17,7 +19,8 @@ void LayoutFollower::on_turn() {
   for (const auto& [opening, layout] : opened) {
     follow.mark = opening;
     follow.layouts.push_back(layout);
-    if (follow.layouts.size() == kMostLayoutsInMessage) network_.send(link, std::exchange(follow, {}));
+    if (follow.layouts.size() == capped(Pass::kLists, kMostLayoutsInMessage))
+      network_.send(link, std::exchange(follow, {}));
   }
   if (!follow.layouts.empty()) network_.send(link, follow);
 }

@@ -1,5 +1,7 @@
 #include "client_core/routing/locator.h"
 
+#include "base/slices.h"
+
 namespace pagepool {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr size_t kMostSizeChecks = 32;
 void Locator::ask(PageKey key, Instant now) {
   const LinkId link = directory_.enrolled_link();
   std::erase_if(inquiries_, [&](const Inquiry& old) { return old.link != link || now >= old.until; });
-  if (link == kNoLink || inquiries_.size() == kMostInquiries ||
+  if (link == kNoLink || inquiries_.size() == capped(Pass::kInquiries, kMostInquiries) ||
       std::ranges::any_of(inquiries_, [&](const Inquiry& other) { return other.range.contains(key); })) {
     return;
   }
@@ -29,7 +31,7 @@ bool Locator::confirms_size(uint32_t region, Instant since, Instant now) {
   if (confirmed != confirmed_.end() && confirmed->second >= since) return true;
   const LinkId link = directory_.enrolled_link();
   std::erase_if(size_checks_, [&](const SizeCheck& old) { return old.link != link; });
-  if (link == kNoLink || size_checks_.size() == kMostSizeChecks ||
+  if (link == kNoLink || size_checks_.size() == capped(Pass::kInquiries, kMostSizeChecks) ||
       std::ranges::count(size_checks_, region, &SizeCheck::region) > 0)
     return false;
   network_.note("host_asked_for_size");

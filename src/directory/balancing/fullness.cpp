@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/slices.h"
 #include "directory/balancing/hot_spots.h"
 #include "directory/balancing/region_shares.h"
 
@@ -37,7 +38,7 @@ bool Fullness::run() {
   even_ = EvenFullness(round_.servers());
 
   delayed_ = false;
-  for (size_t started = 0; started < kMostStartsInTurn; ++started) {
+  for (size_t started = 0; started < capped(Pass::kStartMoves, kMostStartsInTurn); ++started) {
     std::optional<Choice> choice;
     for (const Search search : {Search::kBest, Search::kWide, Search::kAnyPartner}) {
       if (!choice && (search == Search::kBest || !delayed_)) choice = choose(search);
@@ -155,14 +156,14 @@ std::optional<Fullness::Choice> Fullness::choose(Search search) {
     }
     for (const ServerEntry* giver : givers) {
       // The end of a move that is under way brings another try.
-      if (delayed_ && effort >= kMostEffortWhileBusy) return std::nullopt;
+      if (delayed_ && effort >= capped(Pass::kStartMoves, kMostEffortWhileBusy)) return std::nullopt;
       if (!improves(*giver, *taker, 1)) continue;
       ++effort;
       if (search != Search::kAnyPartner && !has_mate_for(*giver, *taker)) continue;
       effort += kEffortOfPair;
       if (auto choice = choose_between(*giver, *taker, search)) return choice;
     }
-    if (effort >= kMostEffort) {
+    if (effort >= capped(Pass::kStartMoves, kMostEffort, 4)) {
       ++turn_;
       break;
     }

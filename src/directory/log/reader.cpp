@@ -1,5 +1,7 @@
 #include "directory/log/reader.h"
 
+#include "base/slices.h"
+
 namespace pagepool {
 namespace {
 
@@ -39,8 +41,8 @@ LogReader::Progress LogReader::on_answer(const StoreAnswer& answer) {
     limit_ = std::max(limit_ / 4, 2U);
     return Progress::kBehind;
   }
-  limit_ =
-      static_cast<uint32_t>(std::min<size_t>(std::min(limit_ * 2, kMostLogKeys), keys_like(answer.found)));
+  limit_ = static_cast<uint32_t>(std::min<size_t>(
+      std::min(limit_ * 2, capped(Pass::kReadLog, kMostLogKeys, 2)), keys_like(answer.found)));
   if (stage_ == Stage::kHead) return on_head(answer);
   return stage_ == Stage::kSnapshot ? on_chunks(answer) : on_log(answer);
 }

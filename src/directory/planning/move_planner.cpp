@@ -1,5 +1,6 @@
 #include "directory/planning/move_planner.h"
 
+#include "base/slices.h"
 #include "protocol/beat.h"
 
 namespace pagepool::directory {
@@ -47,8 +48,8 @@ bool MovePlanner::can_send(const Replica& replica, size_t most) const {
 }
 
 bool MovePlanner::can_receive(const ShardEntry& shard) {
-  return shard.repairing == 0 &&
-         count_moves(shard, [&](const Move& move) { return move.to == shard.id(); }) < kMostMoves;
+  return shard.repairing == 0 && count_moves(shard, [&](const Move& move) { return move.to == shard.id(); }) <
+                                     capped(Pass::kStartMoves, kMostMoves);
 }
 
 double MovePlanner::density(const ShardEntry& shard) const {

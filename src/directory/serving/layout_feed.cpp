@@ -1,5 +1,7 @@
 #include "directory/serving/layout_feed.h"
 
+#include "base/slices.h"
+
 namespace pagepool::directory {
 namespace {
 
@@ -58,7 +60,8 @@ Instant LayoutFeed::run() {
   paid_to_ = std::max(paid_to_, now - kLongestNewsBurst);
   for (; !line_.empty() && paid_to_ <= now; line_.pop_front()) {
     const LinkId link = line_.front();
-    if (term_.outbox.peer(link) != nullptr && term_.outbox.backlog(link) <= kMostUnreadNews)
+    if (term_.outbox.peer(link) != nullptr &&
+        term_.outbox.backlog(link) <= capped(Pass::kBacklog, kMostUnreadNews))
       tell(link, followers_.at(link));
   }
   return line_.empty() ? kNever : paid_to_;

@@ -1,5 +1,7 @@
 #include "server/copying/mender.h"
 
+#include "base/slices.h"
+
 namespace pagepool {
 namespace {
 
@@ -187,7 +189,8 @@ void Mender::give_up(PageKey key) {
 
 std::vector<PageKey> Mender::beyond_repair() {
   std::vector<PageKey> keys;
-  for (auto key = given_up_.begin(); key != given_up_.end() && keys.size() < kMostReported;) {
+  for (auto key = given_up_.begin();
+       key != given_up_.end() && keys.size() < capped(Pass::kLists, kMostReported);) {
     if (const auto page = pages_.find(*key); page && !page->intact()) {
       // A fill also sends a damaged page while a sound copy is only out of reach. It then does not end.
       const Placement* run = context_.table.placement_of(*key);

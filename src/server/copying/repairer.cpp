@@ -1,5 +1,7 @@
 #include "server/copying/repairer.h"
 
+#include "base/slices.h"
+
 namespace pagepool {
 namespace {
 
@@ -168,7 +170,8 @@ void Repairer::resume_deferred() {
 
 void Repairer::admit(Line& line) {
   const auto is_from_line = [&](const Job& job) { return !job.elective && &line_of(job) == &line; };
-  while (!line.jobs.empty() && std::ranges::count_if(active_, is_from_line) < kRepairsAtOnce) {
+  while (!line.jobs.empty() &&
+         std::ranges::count_if(active_, is_from_line) < capped(Pass::kCopy, kRepairsAtOnce)) {
     auto next = line.jobs.upper_bound(line.admitted_to);
     if (next == line.jobs.end()) next = line.jobs.begin();
     line.admitted_to = next->first;
@@ -237,7 +240,7 @@ void Repairer::check_own_pages(Job& job) {
   const Placement* run = context_.table.placement_of(job.range.first);
   if (job.checked_to == job.range.end || run == nullptr || !context_.table.is_dead(run->lineage.former))
     return;
-  for (int count = 0; count < kPagesCheckedInTurn; ++count) {
+  for (int count = 0; count < capped(Pass::kCopy, kPagesCheckedInTurn); ++count) {
     const auto page =
         context_.copies.pages.first_in({std::max(job.checked_to, job.range.first), job.range.end});
     const Health health = page ? mender_.probe(page->key) : Health::kIntact;

@@ -1,5 +1,7 @@
 #include "server/copying/scrubber.h"
 
+#include "base/slices.h"
+
 #include <cmath>
 
 namespace pagepool {
@@ -28,7 +30,8 @@ void Scrubber::on_heartbeat() {
 // A turn cannot see what is waiting. So it asks for another at once, and works if nothing came in between.
 void Scrubber::on_turn() {
   const std::optional<uint64_t> before = std::exchange(heard_, std::nullopt);
-  if (owed_pages_ < kSlicePages || mender_.under_way() >= kMostMending || !context_.reached(busy_until_))
+  if (owed_pages_ < kSlicePages || mender_.under_way() >= capped(Pass::kCopy, kMostMending) ||
+      !context_.reached(busy_until_))
     return;
   const uint64_t heard = context_.counters.foreground_bytes_in + context_.counters.pages_received;
   if (before && *before != heard) {

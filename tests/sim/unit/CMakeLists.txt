@@ -9,6 +9,8 @@ endif()
 set_tests_properties(sim_seeds PROPERTIES LABELS sim TIMEOUT 600)
 
 if(NOT PAGEPOOL_SANITIZE)
+  # Each pair is sought by eight seeds.
+  add_test(NAME sim_pairs COMMAND pagepool-sim --kind collisions --seeds 1072 --jobs 4 --pairs)
   add_test(NAME sim_scale COMMAND pagepool-sim-scale --servers 32 --hosts 50 --days 3 --out sim-scale.json)
   add_test(NAME sim_links COMMAND pagepool-sim-links --seeds 21 --jobs 2)
   add_test(NAME sim_links_measured COMMAND pagepool-sim-links --measured-at 1 --seeds 6 --jobs 2)
@@ -20,7 +22,7 @@ if(NOT PAGEPOOL_SANITIZE)
   add_test(NAME sim_failover_short_silence COMMAND pagepool-sim-failover --first 4 --seeds 1 --copies 2000 --silence 100)
   add_test(NAME sim_judging COMMAND pagepool-sim-judging --seeds 3 --jobs 2)
   add_test(NAME sim_judging_amid_copies COMMAND pagepool-sim-judging --kind 10 --servers 12 --seeds 12 --jobs 2)
-  set_tests_properties(sim_failover sim_failover_short_silence sim_judging sim_judging_amid_copies
+  set_tests_properties(sim_pairs sim_failover sim_failover_short_silence sim_judging sim_judging_amid_copies
                        PROPERTIES LABELS sim TIMEOUT 600)
   set_tests_properties(sim_overload sim_scale sim_links sim_links_measured sim_links_slowed sim_links_tarnby
                        sim_links_rate
