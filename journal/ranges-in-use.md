@@ -17,6 +17,9 @@ included some [lost writes](bugs/refused-growth-loses-writes.md). In the simulat
 
 `check_run_change` aborts a leader that moves or folds any other range, before the change reaches the log. The simulator checks the same by its own rule.
 
+**The first version left a hole.** It let the moves that were under way at a drop go on until their ranges were swept. A drain that wants to overtake a slower one looks through the moves, and so came to the same missing
+neighbour. The simulator showed that in one of 1,072 trials of collisions, once each trial sought a pair. The sweep now ends those moves first, so no range out of use has one.
+
 **Repairs still see these ranges.** Hiding them was the first plan. But a fence waits until no evicted shard has a copy anywhere, so an eviction during a making of ten seconds would have held up every fence, and the region
 would have been born naming an evicted shard. A repair looks at one range alone, so gaps do not matter to it.
 

@@ -109,13 +109,14 @@ TEST_F(UnfinishedWork, ADrainLeavesADroppedRegionAlone) {
     run_until([&] { return table().moves().empty(); });
   }
   ASSERT_EQ(table().runs().size(), 12 * kSlice + 22);
+  copying = false;
   drain("s0");
   drain("s1");
+  run_until([&] { return !table().moves().empty(); });
   send(drop_of("r"));
   run_until([&] { return table().region_named("r") == nullptr; });
-  const Epoch dropped_at = table().totals().horizon;
   run_until([&] {
-    for (const auto& [range, move] : table().moves().entries(keys)) EXPECT_LE(move.id, dropped_at);
+    EXPECT_TRUE(table().moves().empty());
     return table().regions().empty();
   });
 }

@@ -27,7 +27,7 @@ class Sweeper {
   void run();
 
  private:
-  void end_move_across(PageKey end);
+  void end_moves_in(Range keys);
   [[nodiscard]] Range first_slice_of(Range keys) const;
   /// Returns whether that was the region's last.
   [[nodiscard]] bool take_slice(const RegionRecord& record);
