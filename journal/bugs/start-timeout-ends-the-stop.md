@@ -10,4 +10,4 @@
 
 **Test.** `ServerUnit.NeverTimesOutAStartAndStopsBeforeTheResolver` holds the unit's line. No test in the project covers the readiness.
 
-**Cost, and what is left.** Parked servers that are all restarted by hand still end the stop.
+**Cost.** None. Restarts by hand were [fixed later](restarts-end-a-stop.md).
