@@ -13,7 +13,7 @@ Three scripts on real processes lost a whole pool with every disk sound, two of 
 | A learner's and a trial's folders | Deleted | The same. They are copies |
 | A server is admitted | Deleted its file | Only if its ids have outlived the file's |
 | A server parks | An admitted one overwrote any file | The same rule |
-| A server reads its file over its memory | By their vintages | The same |
+| A server reads its file over its memory | By their vintages, or if that memory was touched or copied back | The same |
 | A parked server gets SIGTERM | Freed its memory | Keeps it |
 | `down`, `declare-dead` | Delete | The same. An operator has said so |
 
