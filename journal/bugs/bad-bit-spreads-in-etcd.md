@@ -1,4 +1,4 @@
-# A flipped bit in etcd's leader spread to a member that was far behind
+# A flipped bit in etcd's leader spread to a member that was far behind (partly open)
 
 **Found by** the review of [the second opinion](../etcd-second-opinion.md).
 

@@ -15,4 +15,6 @@ Only the leader could then vouch, but the lease was reckoned on an earlier leade
 
 **A fix to try.** A new leader carries its predecessor's clock over, by a reading that is stored with each commit. It would have to bound the time between the two terms without trusting any one clock, and needs a model first.
 
-**Test** of what does hold: `Leases.OutlastServersThatFailInTurn` in `tests/sim/unit`.
+A tester of release 0.6.0 then showed it on real processes, by killing all servers and the leader together and starting them again at once.
+
+**Tests.** `make open-bugs BUGS=direct-clients-lose-leases`. Of what does hold: `Leases.OutlastServersThatFailInTurn` in `tests/sim/unit`.

@@ -12,4 +12,4 @@
 | Evict a silent server that is drained and empty at once, if a call waits for it | It would also end the wait of a growth, and of a new client. A needless eviction of such a server harms no page |
 | Do not wait for a member that has confirmed that it holds nothing | That changes a safety rule, so it needs a model |
 
-It is listed as `growth-waits-for-a-drained-server`.
+**Test.** `make open-bugs BUGS=growth-waits-for-a-drained-server`.

@@ -7,3 +7,5 @@
 That mattered little until the default fell from up to four threads to one.
 
 **A fix** would send `Leave` for each saved thread that has no successor. It is not built.
+
+**Test.** `make open-bugs BUGS=fewer-threads-block-an-upgrade` shows the ids that stay.

@@ -5,3 +5,5 @@
 **Cause.** Only a shard that has heard of a lost commit can show the image up. If all of those are cut off while others answer, the image may evict them, or outlast the marks by which it would know them.
 
 Those two runs are fixed. [The decision](../lost-evictions.md) lists the runs that are left, and what would close each.
+
+**Test.** `make open-bugs BUGS=leaders-image-behind-a-cut` shows one of them: the lost history wrote with a server that joined in it.

@@ -1,4 +1,4 @@
-# A rerun lands a write that was in doubt and left out (no bug)
+# A rerun lands a write that was in doubt and left out (open)
 
 Two writes of a batch to one page go as one, and end in doubt. The program runs only the first again, and both land. Every attempt under one number must be the same write.
 
@@ -17,6 +17,9 @@ by looking for a way in which a program could know that the write will never lan
 
 To ask for the outcome without sending the write would need a new message, and would leave the first write unsent whenever the answer was no.
 
-So this is documented behaviour, and it has left the list. [The manual](../../docs/reference/batches.md#writes-in-doubt) says what happens, and how to shut such a write out.
+So this was taken for documented behaviour, and it left the list. [The manual](../../docs/reference/batches.md#writes-in-doubt) says what happens, and how to shut such a write out.
 
-**Tests.** `Combining.APartSettlesThemAllAndTheRestAreToldEvenAfterALaterWrite` and `Combining.AfterALapseTheyAreSentOnlyWhenTheProgramRunsOneAgain`.
+**Listed again.** A later tester of the clients agreed within one lease, and not across `renew()`. A program can rule a late first attempt out by reading the page, and the library then makes a new attempt, under the new lease, of a write that nobody asked for.
+A fix to try: after a lapse, a call that holds only some of the writes that went as one sends nothing, and gives `ambiguous`.
+
+**Tests.** `make open-bugs BUGS=rerun-lands-an-omitted-write`, `Combining.APartSettlesThemAllAndTheRestAreToldEvenAfterALaterWrite` and `Combining.AfterALapseTheyAreSentOnlyWhenTheProgramRunsOneAgain`.

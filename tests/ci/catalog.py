@@ -138,7 +138,8 @@ def bug_cases() -> list[Job]:
     return [Job("open-bugs", bug.name,
                 module("tests.open_bugs", bug.name, "--build", build_of("plain"), "--jobs", 1),
                 Kind.TIMED, CORES_A_TIMED_JOB, seconds=15, skip_pattern="^skipped ",
-                source=f"tests/open_bugs/cases/{bug.module}.py") for bug in open_bugs() if bug.has_case]
+                source=f"tests/open_bugs/cases/{bug.module}.py")
+            for bug in open_bugs() if bug.has_case and not bug.is_slow]
 
 
 @cache

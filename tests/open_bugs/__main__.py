@@ -21,6 +21,7 @@ UNSHARE = "unshare --net --mount --pid --mount-proc --kill-child".split()
 OWN_MEMORY = "mount -t tmpfs -o huge=always,size=100% memory /dev/shm"
 INSIDE = ["sh", "-c", f'ip link set lo up && {OWN_MEMORY} && ulimit -c 0 && "$@"; exit $?', "-"]
 MOST_SECONDS = 120
+MOST_SECONDS_IF_SLOW = 300
 
 
 def why_skipped(bug: Bug, jobs: int) -> str:
@@ -38,7 +39,7 @@ def run_case(bug: Bug, cores: list[int], arguments: argparse.Namespace) -> tuple
     command = [
         "timeout",
         "--signal=KILL",
-        str(MOST_SECONDS),
+        str(MOST_SECONDS_IF_SLOW if bug.is_slow else MOST_SECONDS),
         "taskset",
         "-c",
         ",".join(map(str, cores)),
@@ -77,7 +78,7 @@ def run_all(bugs: list[Bug], arguments: argparse.Namespace) -> list[Outcome]:
         outcome, line = run_case(bug, own, arguments)
         free.put(own)
         print(
-            f"{outcome.value:10} {bug.name:40} {time.monotonic() - started:4.0f} s  {line[:150]}", flush=True
+            f"{outcome.value:10} {bug.name:44} {time.monotonic() - started:4.0f} s  {line[:150]}", flush=True
         )
         return outcome
 

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 FOLDER = Path(__file__).parent
+LONGEST_TEXT = 160
 ROOT = FOLDER.parents[1]
 SECTION = re.compile(r"(?s)(?<=<!-- From tests/open_bugs/list -->\n).*?(?=<!-- End of the list -->)")
 # The folders of `list`, worst first.
@@ -21,10 +22,11 @@ HEADINGS = {
 class Bug(NamedTuple):
     kind: str
     name: str
-    text: str  # What a user would see.
+    text: str  # What a user would see, and when. It is the bug's line in the README.
     likelihood: str = "Not known."
     remedy: str = "No way around it is known."
     has_case: bool = True
+    is_slow: bool = False  # Its case takes minutes, so CI leaves it out.
     memory_gib: float = 2
 
     @property
@@ -38,11 +40,22 @@ def open_bugs() -> list[Bug]:
     return [Bug(file.parent.name, file.stem, **tomllib.loads(file.read_text())) for file in files]
 
 
-def losses(bugs: list[Bug]) -> list[str]:
-    lines = [f"- {bug.text}" for bug in bugs if bug.kind == "losses"]
-    if not lines:
-        return ["", "No open bug is known to lose data or to give a wrong answer."]
-    return ["", "These open bugs can lose data or give a wrong answer:", "", *lines]
+def line_of(bug: Bug) -> str:
+    if len(bug.text) > LONGEST_TEXT:
+        raise ValueError(f"{bug.name}: keep `text` to {LONGEST_TEXT} characters, and use `likelihood`")
+    return f"- {bug.text}"
+
+
+def one_line_each(bugs: list[Bug]) -> list[str]:
+    """The losses are in full view, and each other kind is folded."""
+    kinds = {kind: [line_of(bug) for bug in bugs if bug.kind == kind] for kind in HEADINGS}
+    lines = ["", "No open bug is known to lose data or to give a wrong answer."]
+    if losses := kinds.pop("losses"):
+        lines = ["", "These open bugs can lose data or give a wrong answer:", "", *losses]
+    for kind, members in kinds.items():
+        if members:
+            lines += ["", f"<details><summary>{HEADINGS[kind]}</summary>", "", *members, "", "</details>"]
+    return lines
 
 
 def every_bug(bugs: list[Bug]) -> list[str]:
@@ -51,12 +64,12 @@ def every_bug(bugs: list[Bug]) -> list[str]:
         lines += ["", f"## {HEADINGS[kind]}", ""]
         for bug in members:
             test = f"`{bug.name}`" if bug.has_case else "none yet"
-            lines += [f"- {bug.text}", f"  - *How likely:* {bug.likelihood}",
+            lines += [line_of(bug), f"  - *How likely:* {bug.likelihood}",
                       f"  - *What to do:* {bug.remedy}", f"  - *Test:* {test}"]
     return lines
 
 
-PAGES = {"README.md": losses, "docs/known-issues.md": every_bug}
+PAGES = {"README.md": one_line_each, "docs/known-issues.md": every_bug}
 
 
 def page_for(bugs: list[Bug], page: str) -> str:

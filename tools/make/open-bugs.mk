@@ -2,7 +2,7 @@
 # make known-issues  write docs/known-issues.md and the README's list from tests/open_bugs/list
 
 .PHONY: open-bugs known-issues
-open-bugs: all packages-faults packages-interfaces packages-open-bugs
+open-bugs: all earlier packages-faults packages-interfaces packages-open-bugs
 	/usr/bin/python3 -m tests.open_bugs --build $(BUILD) --jobs $(TEST_JOBS) $(SHARE) $(BUGS)
 
 known-issues:

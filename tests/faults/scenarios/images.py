@@ -15,7 +15,7 @@ def image_from_before(trial: Trial, server: Process, sweeps: int) -> Image:
     def attempt() -> Image | None:
         trial.pool.await_health()
         server.pause()
-        image = Image(server)
+        image = Image(server.proc)
         server.resume()
         for _ in range(sweeps):
             trial.sweep(reads=0)
@@ -71,7 +71,7 @@ def leaders_image_resumed(trial: Trial) -> None:
 
     def go_back() -> bool:
         leader.pause()
-        image, keys = Image(leader), etcd.read_keys(pool)
+        image, keys = Image(leader.proc), etcd.read_keys(pool)
         leader.resume()
         spare = pool.spare_server(0)
         pool.command("move", REGION, "0", "--to", spare)

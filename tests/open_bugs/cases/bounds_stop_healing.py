@@ -3,7 +3,6 @@
 With --control they are 900.
 """
 
-import resource
 import signal
 import subprocess
 
@@ -33,7 +32,6 @@ int main(int, char** words) {
 }
 """
 
-resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 p = Local(silence="3s")  # So that every write comes before the eviction.
 p.servers(2)
 p.run("region", "create", "r", "--size", "128MiB")

@@ -3,6 +3,7 @@
 --control keeps the link.
 """
 
+import os
 import signal
 import subprocess
 import sys
@@ -33,6 +34,7 @@ agent = Agent(p).start()
 words = [sys.executable, "-c", JOB, p.folder / "saved"]
 job = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 job.stdout.readline()
+os.environ["PAGEPOOL_AGENT"] = "none"  # For the command below.
 if not CONTROL:
     agent.process.send_signal(signal.SIGSTOP)
     p.kill("d0")

@@ -5,7 +5,7 @@ Slow links are what limits the servers here.
 
 import time
 
-from tests.open_bugs.harness.checks import CONTROL, judge, need
+from tests.open_bugs.harness.checks import CONTROL, judge
 from tests.open_bugs.harness.daemons import Site
 from tests.open_bugs.harness.load import Load
 
@@ -13,7 +13,7 @@ p = Site()
 p.servers(5, "400MiB")
 if CONTROL:
     p.kill("s0")
-    need("repair", lambda: p.evicted() and p.status()["pages_short_of_copies"] == 0)
+    p.need_repair()
 p.limit_links("100mbit")
 load = Load("--rate", 7500, "--hosts", 16, "--patience", "2s")
 time.sleep(2)

@@ -3,8 +3,6 @@
 With --control there is no agent. With `off`, the servers are not started again.
 """
 
-import shutil
-import signal
 import sys
 import time
 
@@ -18,19 +16,11 @@ p = Local()
 p.servers(3, memory="64MiB")
 if not CONTROL:
     Agent(p).start()
-data, old = p.folder / "etcd/etcd0/voter", p.folder / "old"
-p.signal("etcd0", signal.SIGSTOP)
-shutil.copytree(data, old)
-p.signal("etcd0", signal.SIGCONT)
+p.copy_etcd()
 client = p.client(timeout=2, directory_timeout=2)
 client.create_region("r", 64).write(0, b"x" * 4096)
 
-p.kill("d0", "etcd0")
-time.sleep(0.5)
-shutil.rmtree(data)
-old.rename(data)
-p.start_again("etcd0")
-need("etcd", lambda: p.log("etcd0").count("starting etcd") == 2)
+p.restore_etcd()
 time.sleep(1.5)
 p.kill(*OLD)
 p.start_again("d0")

@@ -3,10 +3,13 @@
 import json
 import os
 import re
+import resource
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -16,10 +19,25 @@ import pagepool
 from tests.open_bugs.harness.checks import need, sh
 from tests.open_bugs.harness.pool import BINARY, Pool
 
+QUOTA = """
+import os, signal, sys, time
+signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+pid, runs, rests = int(sys.argv[1]), float(sys.argv[2]), float(sys.argv[3])
+try:
+    while True:
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(rests)
+        os.kill(pid, signal.SIGCONT)
+        time.sleep(runs)
+finally:
+    os.kill(pid, signal.SIGCONT)
+"""
+
 
 class Daemons(Pool):
     def __init__(self, directories: Sequence[str], **settings: object):
         super().__init__(Path(tempfile.mkdtemp()))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.starters: dict[str, Callable[[], object]] = {}
         self.run(
@@ -54,6 +72,29 @@ class Daemons(Pool):
         for name in names:
             self.starters[name]()
 
+    def restart(self, name: str, how: int = signal.SIGTERM) -> None:
+        self.kill(name, how=how)
+        self.start_again(name)
+
+    def throttle(self, name: str, runs: float = 0.005, rests: float = 0.015) -> None:
+        """Lets it run for only a part of the time, as a CPU quota does, until `quota` gets SIGTERM."""
+        self.launch("quota", [sys.executable, "-c", QUOTA, self.pid(name), runs, rests])
+
+    def copy_etcd(self) -> None:
+        self.signal("etcd0", signal.SIGSTOP)
+        shutil.copytree(self.folder / "etcd/etcd0/voter", self.folder / "copy")
+        self.signal("etcd0", signal.SIGCONT)
+
+    def restore_etcd(self) -> None:
+        """Of a pool with one directory, which is left off."""
+        self.kill("d0", "etcd0")
+        time.sleep(0.5)
+        shutil.rmtree(self.folder / "etcd/etcd0/voter")
+        shutil.copytree(self.folder / "copy", self.folder / "etcd/etcd0/voter")
+        starts = self.log("etcd0").count("starting etcd")
+        self.start_again("etcd0")
+        need("etcd", lambda: self.log("etcd0").count("starting etcd") > starts)
+
     def client(self, **options: Any) -> pagepool.Client:
         return pagepool.Client(self.config, **options)
 
@@ -82,14 +123,16 @@ class Daemons(Pool):
 class Local(Daemons):
     """Server sN listens on port 7000 + 10 N and runs in group 7000 + N, which tells its packets apart."""
 
-    def __init__(self, **settings: object):
-        super().__init__(["127.0.0.1:6100"], **settings)
-        self.start("etcd0", "etcd", "--name", "d0")
-        self.start("d0", "directory", "--name", "d0")
+    def __init__(self, directories: int = 1, release: Path = BINARY, **settings: object):
+        super().__init__([f"127.0.0.1:{6100 + 10 * i}" for i in range(directories)], **settings)
+        self.release = release  # The program of the daemons that are started from now on.
+        for i in range(directories):
+            self.start(f"etcd{i}", "etcd", "--name", f"d{i}")
+            self.start(f"d{i}", "directory", "--name", f"d{i}")
 
     def start(self, name: str, *words: object) -> "subprocess.Popen[bytes]":
         group = 7000 + int(name[1:]) if re.fullmatch(r"s\d+", name) else None
-        return self.launch(name, [BINARY, *words], group=group)
+        return self.launch(name, [self.release, *words], group=group)
 
     def server(self, n: int, *more: object, memory: str = "256MiB", zone: str = "") -> None:
         self.start(
@@ -179,14 +222,18 @@ class Site(Daemons):
                 f" && tc -n m{n} qdisc add dev eth0 root tbf rate {rate} burst 64k limit 64mb"
             )
 
-    def cut(self, one: Iterable[int], other: Iterable[int]) -> None:
-        """Drops all packets between those two sets of machines."""
+    def cut(self, one: Iterable[int], other: Iterable[int], only: str = "") -> None:
+        """Drops all packets between those two sets of machines, or those that match `only` in nftables."""
         a, b = ("{" + ",".join(f"10.9.0.{n}" for n in side) + "}" for side in (one, other))
         sh(
             "nft 'add table bridge t; add chain bridge t c { type filter hook forward priority 0; };"
-            f" add rule bridge t c ip saddr {a} ip daddr {b} drop;"
-            f" add rule bridge t c ip saddr {b} ip daddr {a} drop'"
+            f" add rule bridge t c ip saddr {a} ip daddr {b} {only} drop;"
+            f" add rule bridge t c ip saddr {b} ip daddr {a} {only} drop'"
         )
+
+    def mend(self) -> None:
+        """Ends every cut."""
+        sh("nft delete table bridge t")
 
     def part_cores(self) -> None:
         """What is started from now on gets half of the cores, and what runs already gets the rest."""

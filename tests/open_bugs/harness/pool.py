@@ -56,6 +56,13 @@ class Pool:
     def is_well(self) -> bool:
         return self.attempt("status", "--check").returncode == 0
 
+    def need_repair(self) -> None:
+        need("repair", lambda: self.evicted() and self.status()["pages_short_of_copies"] == 0)
+
+    def terms(self) -> int:
+        """How often a directory has begun to lead."""
+        return self.directories_logs().count("leading from")
+
     def is_led(self) -> bool:
         """Whether a directory leads, and can commit."""
         return self.attempt("region", "create", f"r{os.urandom(4).hex()}", "--size", 4096).returncode == 0
@@ -66,8 +73,12 @@ class Pool:
     def copies(self) -> dict[str, int]:
         return {server["name"]: server["copies"] for server in self.status()["servers"]}
 
-    def locate(self, page: int) -> Any:
-        return json.loads(self.run("locate", "r", page, "--json"))
+    def locate(self, page: int, region: str = "r") -> Any:
+        return json.loads(self.run("locate", region, page, "--json"))
+
+    def holders(self, page: int, region: str = "r") -> tuple[str, str]:
+        place = self.locate(page, region)
+        return place["primary"], place["backup"]
 
     def pid(self, name: str) -> int:
         return int((self.config.parent / f"{name}.pid").read_text())
@@ -83,10 +94,12 @@ class Pool:
     def log(self, name: str) -> str:
         return (self.config.parent / f"{name}.log").read_text(errors="replace")
 
+    def directories_logs(self) -> str:
+        return "".join(self.log(file.stem) for file in sorted(self.config.parent.glob("d?.log")))
+
     def evictions(self) -> list[tuple[str, str]]:
         """Each server, with the reason."""
-        logs = "".join(self.log(file.stem) for file in sorted(self.config.parent.glob("d?.log")))
-        return re.findall(r"evicting (\w+): (.*)", logs)
+        return re.findall(r"evicting (\w+): (.*)", self.directories_logs())
 
     def evicted(self) -> list[str]:
         return [name for name, _ in self.evictions()]

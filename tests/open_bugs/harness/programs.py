@@ -54,6 +54,10 @@ class Agent:
         self.process.send_signal(number)
         self.process.wait()
 
+    def restart(self, number: int = signal.SIGTERM) -> None:
+        self.stop(number)
+        self.start()
+
     def cache_mib(self) -> int:
         files = Path(f"/proc/{self.process.pid}/fd").iterdir()
         return next(file.stat().st_blocks for file in files if "pagepool-cache" in file.readlink().name) >> 11
