@@ -93,6 +93,21 @@ TEST_F(UnfinishedWork, ADrainTakesTheRunsOfANewRegionOnlyOnceItIsMade) {
   run_until([&] { return !table().moves().empty(); });
 }
 
+// Or regions that are made or grown one after another would put its restart off for ever.
+TEST_F(UnfinishedWork, AServerThatHandsOverItsPrimariesGetsNoNewOnes) {
+  keeping = {.outlives_process = true};
+  start(4);
+  create("old", 8192);
+  run_for(1s);
+  copying = false;
+  ASSERT_EQ(admin({{"command", "restart"}, {"servers", {"s0"}}, {"patience_ms", 8000}})["ok"], true);
+  run_until([&] { return server("s0").record.absence.step == AbsenceStep::kHandingOver; });
+  const Usage before = server("s0").usage;
+  ASSERT_EQ(create("new", 8192).status, Status::ok);
+  EXPECT_EQ(server("s0").usage.primaries, before.primaries);
+  EXPECT_GT(server("s0").usage.copies, before.copies);
+}
+
 // Each slice of the sweep ends inside an extent, so the piece that is left has no neighbour.
 TEST_F(UnfinishedWork, ADrainLeavesADroppedRegionAlone) {
   start(4, {.capacity_pages = 4 * kLarge});
