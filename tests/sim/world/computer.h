@@ -47,7 +47,8 @@ struct Computer {
   Clock clock;
   ClockId clock_id = kSteadyClock;  ///< A steady clock is never stopped.
   Time paused_until{};
-  Time off_until{};  ///< Without power, nothing answers packets, not even with a reset.
+  Time off_until{};        ///< Without power, nothing answers packets, not even with a reset.
+  Time throttled_until{};  ///< Its processes say that they are denied half of their CPU time.
   Time slow_until{};
   Duration slowness{};      ///< Until then, what it sends or receives may take this much longer.
   uint16_t agent_port = 0;  ///< If it has an agent, its clients dial that and nothing else.
