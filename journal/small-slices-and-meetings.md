@@ -14,8 +14,6 @@ Of 153 pairs of activities, 39 never came within 20 ms of each other in 3,000 se
 | A setting for each | Fifty settings that no operator should touch |
 | A table of caps that only the simulator sets | Chosen |
 
-COST
-
 ## Meetings
 
 The first collisions picked a few kinds of act at random, and aimed them at whatever a commit had just changed. That found all three causes within 1,000 seeds. But in 1,200 trials 11 pairs never met,
