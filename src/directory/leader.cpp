@@ -130,6 +130,7 @@ void Leader::store_vouching() {
   const bool is_heard = !term_.watch.has_gathered() || planner_.health.reports().hears_half();
   is_vouched_ = term_.watch.is_vouched(term_.table);
   log_.writer().set_vouched(is_heard && is_vouched_);
+  if (is_heard && is_vouched_) term_.watch.note_holders(term_.table);
   // A shard that is away may come back with any mark since the last that it vouched for.
   const auto is_away = [fate = term_.fates()](const auto& listed) {
     return listed.second.evicted() && fate(listed.first) == transition::Fate::kAway;

@@ -37,7 +37,7 @@ void Planner::run(LastReaders& readers, bool is_vouched) {
   if (!stopping_) {
     room_maker.run();
     drainer.run();
-    // A new server that had been given pages would count among those that vouch.
+    // A new server that had been given pages would vouch to the next leader.
     balancer.run(!is_vouched || room_maker.is_busy() || drainer.is_busy() || restarter.is_busy());
   } else if (term_.now() >= moves_end_by_) {
     mover.cancel_if([](Range /*range*/, const Move& /*move*/) { return true; });

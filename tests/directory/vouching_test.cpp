@@ -91,6 +91,28 @@ TEST_F(Vouching, NeitherANewLeaderNorANewServerChangesThat) {
   EXPECT_EQ(evictions_after_a_while(), 0);
 }
 
+TEST_F(Vouching, NorDoesARegionOnANewServer) {
+  start_in("abcd");
+  pause({"s0", "s2"});
+  start_cold();
+  add_server("s4", {.zone = "e"});
+  run_for(3s);
+  create("later", 1U << 16U);
+  ASSERT_GT(server("s4").usage.copies, 0);
+  EXPECT_EQ(evictions_after_a_while(), 0);
+}
+
+// With it, those two were the half that could evict the other three.
+TEST_F(Vouching, AnEmptyServerCountsAmongTheMissed) {
+  start_in("abcde");
+  ASSERT_EQ(admin({{"command", "rebalance"}, {"enabled", false}})["ok"], true);
+  add_server("s5", {.zone = "f"});
+  run_for(1s);
+  pause({"s0", "s2", "s5"});
+  start_cold();
+  EXPECT_EQ(evictions_after_a_while(), 0);
+}
+
 TEST_F(Vouching, NorDoesAStandbyThatWasAwayDuringARestore) {
   start_in("abcd");
   FakeProcess& standby = &leader() == &processes.front() ? processes.back() : processes.front();

@@ -95,6 +95,7 @@ def with_no_failed_access(trial: Trial, new: Path) -> None:
 def with_its_memory(trial: Trial, new: Path) -> None:
     """`pagepool restart` starts the new program on each server. It fails if one comes back empty."""
     pool, installed = start_from_a_link(trial, Shape())
+    pool.command("settings", "--set", "require_zones=false")  # As in a pool that 0.5.0 made.
     old_programs = trial.usual_load("--rate", 200)
     installed.unlink()
     installed.symlink_to(new / "pagepool")

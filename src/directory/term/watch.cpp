@@ -25,6 +25,14 @@ Watch::Watch(const Table& table, const Settings& settings, Instant now, bool is_
     if (!shard.evicted()) contacts_[id] = {.heard = now, .probed = shard.server->usage.copies > 0};
   }
   unseen_ = contacts_.size();
+  note_holders(table);
+}
+
+void Watch::note_holders(const Table& table) {
+  holders_.clear();
+  for (const auto& [id, server] : table.servers()) {
+    if (!server.members.empty() && server.usage.copies > 0) holders_.push_back(id);
+  }
 }
 
 void Watch::observe(Instant now) {
@@ -228,13 +236,19 @@ bool Watch::is_vouched(const Table& table) const {
   };
   std::vector<std::string_view> vouching;
   std::vector<std::string_view> missed;
+  bool misses_pages = false;
   for (const auto& [id, server] : table.servers()) {
-    // One that holds nothing may have come since, and would vouch for anything.
-    if (server.members.empty() || (server.usage.copies == 0 && server.evicted.empty())) continue;
-    (std::ranges::any_of(server.members, has_vouched) ? vouching : missed).push_back(server.zone());
+    if (server.members.empty()) continue;
+    // A lost history may have counted on an empty one. But one that has come since would vouch for anything.
+    if (std::ranges::none_of(server.members, has_vouched)) {
+      missed.push_back(server.zone());
+      misses_pages = misses_pages || server.usage.copies > 0;
+    } else if (std::ranges::binary_search(holders_, id)) {
+      vouching.push_back(server.zone());
+    }
   }
   // A write takes two servers, and two zones where there are two, so one alone has gone on with nobody.
-  if (missed.size() <= 1 || vouching.size() > missed.size()) return true;
+  if (!misses_pages || missed.size() <= 1 || vouching.size() > missed.size()) return true;
   const auto is_that_zone = [&](std::string_view zone) { return zone == missed.front(); };
   return std::ranges::all_of(missed, is_that_zone) && !std::ranges::all_of(vouching, is_that_zone);
 }
