@@ -158,6 +158,9 @@ TEST_F(OpenedAtLevelTwo, AClientFromBeforeTicketsKeepsItsNonce) {
   const View view = ask<View>(leader().connect(Role::kServer, now), shard("new").join);
   EXPECT_THAT(view.enrolled, testing::ElementsAre(testing::FieldsAre(early.id, early.nonce)));
   EXPECT_THAT(enrolled_by(view), testing::ElementsAre(early.id, late.client));
+  EXPECT_TRUE(std::ranges::any_of(view.ranges.keys, [&](const KeyOfTickets& some) {
+    return some.ids.contains(raw(late.client)) && ticket_of(late.client, some.key) == late.ticket;
+  }));
 }
 
 TEST(AdviceToAnOldPool, NamesEachReleaseThatItMustPassThrough) {
