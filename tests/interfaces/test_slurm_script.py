@@ -66,3 +66,8 @@ def test_a_requeued_run_never_makes_the_region_and_counts_its_attempt(job: Job) 
 
 def test_tasks_get_the_variables_whatever_sbatch_was_told_to_export(job: Job) -> None:
     assert "--export=ALL" in job(srun='echo " $*" >>steps')
+
+
+@pytest.mark.parametrize("listed, steps", [("7 0", ["create", "use"]), ("7 1\n8 0", ["use"])])
+def test_restarts_that_are_only_inherited_do_not_count(job: Job, listed: str, steps: list[str]) -> None:
+    assert job(0, restarts=1, squeue=f"echo '{listed}'") == steps

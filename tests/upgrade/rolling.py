@@ -97,6 +97,7 @@ def with_its_memory(trial: Trial, new: Path) -> None:
     pool, installed = start_from_a_link(trial, Shape())
     pool.command("settings", "--set", "require_zones=false")  # As in a pool that 0.5.0 made.
     old_programs = trial.usual_load("--rate", 200)
+    settings = pool.command("settings")["settings"]
     installed.unlink()
     installed.symlink_to(new / "pagepool")
     use(trial, new)
@@ -109,7 +110,7 @@ def with_its_memory(trial: Trial, new: Path) -> None:
     trial.load("h4")
     trial.stop(old_programs)
     raise_level(trial)
-    require(not pool.command("settings")["settings"]["require_zones"], "the upgraded pool requires zones")
+    require(pool.command("settings")["settings"].items() >= settings.items(), "a setting has changed")
     trial.finish()
 
 

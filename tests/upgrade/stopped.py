@@ -7,7 +7,7 @@ from pathlib import Path
 from tests.faults.harness.pool import DIRECTORIES, REGION, Json, Pool, Shape
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import PATIENCE, require, wait_for
-from tests.upgrade.builds import LIBRARY
+from tests.upgrade.builds import LIBRARY, RELEASE_0_6_0
 from tests.upgrade.programs import start_from, use
 from tests.upgrade.rolling import raise_level
 
@@ -61,11 +61,14 @@ def start_all_from(trial: Trial, new: Path) -> None:
 def require_whole(trial: Trial, new: Path, saved: bytes) -> None:
     """The table takes a new writer before the level is raised, and after."""
     pool = trial.pool
+    knew_of_zones = trial.site.build.name.startswith(RELEASE_0_6_0)
     start_all_from(trial, new)
     require(bytes_of(pool, REGION) == saved, "the region's bytes differ")
     require_restored(pool, saved)
     count(trial, 2)
     raise_level(trial)
+    require(pool.command("settings")["settings"]["require_zones"] == knew_of_zones,
+            "the upgrade has changed whether the pool requires zones")
     count(trial, 3)
     trial.usual_load()
     trial.finish()
