@@ -229,10 +229,11 @@ class Client {
   /// and so could a write in doubt beside new or changed requests. Then nothing is sent, and every request
   /// gives `ambiguous`. The two calls below say which is meant.
   ///
-  /// A call's requests to one page take effect in order. When one fails, the later ones give `retry`.
-  /// Reads with no write between them are the exception: they have no order, and may fail by themselves. If
-  /// submit() still has any of the requests, these calls first flush(). They also wait for a Completion of
-  /// one that is running.
+  /// A call's requests to one page take effect oldest first: failures by their age, and then new work as it
+  /// lies. So put failures first: behind a new write that it clashes with, a read is new work, and a write
+  /// gives `ambiguous`. When one fails, the later ones give `retry`. Reads with no write between them have no
+  /// order, and may fail by themselves. If submit() still has any of the requests, these calls first flush().
+  /// They also wait for a Completion of one that is running.
   bool run(std::span<Request> batch);
   /// A rerun, of any mix of requests. It leaves alone each that is `finished`, changed or not, so assign a
   /// new Request to try a conflict again. It also completes what submit() began, and calling it once more
@@ -254,7 +255,7 @@ class Client {
   ///
   /// All of `requests` are one batch. A call that begins where this one stopped carries it on, and adds to it
   /// whatever more it is given. Each page keeps its order across the cut. Those that are left no longer say
-  /// `ok`. Failures start oldest first, and ahead of any new work beside them. One that comes before its turn
+  /// `ok`. Failures start first, as in run(). One that comes before its turn
   /// gives `retry`, and one that a newer write has overtaken gives `ambiguous`, as in run_unfinished().
   ///
   /// A batch that is all `ok` runs anew, so after a failure submit only those that failed. An unchanged write

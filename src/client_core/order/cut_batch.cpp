@@ -14,9 +14,7 @@ CutBatch::CutBatch(Permits& permits, std::span<Request> batch, bool is_whole)
 }
 
 void CutBatch::judge() {
-  const std::span<Request> added(
-      std::ranges::find_if_not(batch_, [](const Request& each) { return cut_in(each).is_judged; }),
-      batch_.end());
+  const std::span<Request> added(std::ranges::find_if_not(batch_, is_judged), batch_.end());
   const RerunSigns signs = judge_submitted(added, cut_.signs);
   reopen_cut(added);
   misplaced_ = misplaced_failures(added, permits_);

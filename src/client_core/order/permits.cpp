@@ -22,7 +22,7 @@ Permits::Place Permits::claim(uint64_t mark, Place fresh) {
 
 void Permits::use_again(uint64_t mark, Permit& permit) {
   if (!permit.is_passed) return;
-  Line& line = by_page_.at(permit.page).line_of(permit);
+  Line& line = by_page_.at(permit.page)->line_of(permit);
   line.marks.emplace(permit.rank(), mark);
   line.passed_by_failure.erase(permit.failed_at);
   line.passed_by_turn.erase(permit.latest_turn);
@@ -61,7 +61,7 @@ Status Permits::on_turn(const Request& request, Place place) {
   const auto found =
       place.since == 0 ? by_page_.end() : by_page_.find(page_key(request.region, request.page));
   if (found != by_page_.end()) {
-    Page& page = found->second;
+    Page& page = *found->second;
     if (holds_back(page.writes, place) || (writes && holds_back(page.reads, place))) return Status::retry;
     pass(page.writes, place);
     if (writes) pass(page.reads, place);
@@ -73,7 +73,7 @@ Status Permits::on_turn(const Request& request, Place place) {
 void Permits::on_written(const Request& write, uint64_t number) {
   const auto found = by_page_.empty() ? by_page_.end() : by_page_.find(page_key(write.region, write.page));
   if (found == by_page_.end()) return;
-  const Page& page = found->second;
+  const Page& page = *found->second;
   // So failures that are run again in order cost no search, however many of them a page has.
   if (page.writes.lowest_rank() > rank_of(number, false)) return;
   std::vector<uint64_t> overtaken;
@@ -103,7 +103,9 @@ uint64_t Permits::on_failed(const Request& request, Place place, uint64_t turn, 
                                            .latest_turn = turn,
                                            .shape = Shape::of(request),
                                            .is_doubt = request.in_doubt};
-  Page& page = by_page_[permit.page];
+  std::unique_ptr<Page>& held = by_page_[permit.page];
+  if (!held) held = std::make_unique<Page>();
+  Page& page = *held;
   ++page.permits;
   page.line_of(permit).marks.emplace(permit.rank(), place.mark);
   if (is_write(request.operation) && !request.in_doubt)
@@ -134,12 +136,12 @@ void Permits::cancel(uint64_t mark) {
   by_age_.erase(permit.failed_at);
   doubts_.erase(permit.failed_at);
   const auto page = by_page_.find(permit.page);
-  Line& line = page->second.line_of(permit);
+  Line& line = page->second->line_of(permit);
   line.marks.erase(permit.rank());
   line.passed_by_failure.erase(permit.failed_at);
   line.passed_by_turn.erase(permit.latest_turn);
-  if (!permit.is_doubt) page->second.unsent.erase({permit.shape, permit.number});
-  if (--page->second.permits == 0) by_page_.erase(page);
+  if (!permit.is_doubt) page->second->unsent.erase({permit.shape, permit.number});
+  if (--page->second->permits == 0) by_page_.erase(page);
 }
 
 size_t Permits::doubts_since(uint64_t since, size_t most) const {

@@ -12,7 +12,7 @@
 #include <absl/container/btree_set.h>
 
 #include <atomic>
-#include <map>
+#include <memory>
 
 #include "client_core/order/shape.h"
 #include "client_core/outcomes.h"
@@ -114,7 +114,7 @@ class Permits {
   size_t most_in_calls_ = 0;
   // Trees, because a hash table of millions would take a second to grow, under the client's lock.
   absl::btree_map<uint64_t, Permit> by_mark_;
-  std::map<PageKey, Page> by_page_;
+  absl::btree_map<PageKey, std::unique_ptr<Page>> by_page_;
   Marks by_age_;                      ///< By `failed_at`.
   absl::btree_set<uint64_t> doubts_;  ///< Their `failed_at`.
 };

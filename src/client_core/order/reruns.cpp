@@ -298,10 +298,13 @@ void conclude_submitted(Request& request, uint32_t digest) {
 }
 
 Cut cut_in(const Request& request) {
-  if (request.status == Status::ambiguous)
-    return {.signs = {.has_open = true}, .is_judged = stays_refused(request)};
+  if (request.status == Status::ambiguous) return {.signs = {.has_open = true}};
   const uint64_t bits = request.finished() ? 0 : request.version;
-  return {bits >> 2U, {(bits & 1U) != 0, (bits & 2U) != 0}, bits != 0};
+  return {bits >> 2U, {(bits & 1U) != 0, (bits & 2U) != 0}};
+}
+
+bool is_judged(const Request& request) {
+  return request.status == Status::ambiguous ? stays_refused(request) : cut_in(request).at != 0;
 }
 
 uint64_t first_cut_in(std::span<const Request> requests) {
@@ -321,7 +324,7 @@ void reopen_cut(std::span<Request> requests) {
 
 void set_cut(std::span<Request> requests, uint64_t at, RerunSigns signs) {
   for (Request& request : requests) {
-    if (cut_in(request).is_judged) continue;
+    if (is_judged(request)) continue;
     request.version = at << 2U | (signs.has_open ? 1U : 0U) | (signs.has_unfinished ? 2U : 0U);
   }
 }

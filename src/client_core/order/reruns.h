@@ -73,9 +73,11 @@ void conclude_submitted(Request& request, uint32_t digest);
 struct Cut {
   uint64_t at = 0;  ///< By the clock of Permits. A failure after that holds its page back.
   RerunSigns signs;
-  bool is_judged = false;
 };
+/// It reads no buffer, since that of a write which has landed may be gone.
 [[nodiscard]] Cut cut_in(const Request& request);
+/// Whether an earlier submit() has been given it, and has not taken it further.
+[[nodiscard]] bool is_judged(const Request& request);
 /// The earliest `at`, or zero.
 [[nodiscard]] uint64_t first_cut_in(std::span<const Request> requests);
 /// Comes after judge_submitted(). A conflict or a refusal has no room for a cut until it is unfinished.
