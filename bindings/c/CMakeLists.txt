@@ -1,5 +1,5 @@
 # libpagepool.so, which programs link as pagepool::pagepool.
-add_library(pagepool_shared SHARED interface.cpp tables.cpp)
+add_library(pagepool_shared SHARED interface.cpp tables.cpp unfinished_writes.cpp)
 add_library(pagepool::pagepool ALIAS pagepool_shared)
 target_link_libraries(pagepool_shared PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,pagepool_client>)
 target_include_directories(pagepool_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>

@@ -5,9 +5,14 @@
 
 #include "pagepool/pagepool.h"
 #include "pagepool/pagepool.hpp"
+#include "unfinished_writes.h"
 
 struct pagepool_client : pagepool::Client {
   using Client::Client;
+
+  /// Shared, since completions may run after this part of the client has gone.
+  std::shared_ptr<pagepool::c::UnfinishedWrites> unfinished_writes =
+      std::make_shared<pagepool::c::UnfinishedWrites>();
 };
 
 namespace pagepool::c {

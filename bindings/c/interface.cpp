@@ -47,7 +47,8 @@ pagepool_status run_with(Run run, pagepool_client* client, pagepool_request* req
     for (Request& request : client == nullptr ? batch : std::span<Request>()) {
       if (request.in_doubt) request.ticket &= ~Request::kResolvable;
     }
-    if (std::invoke(run, *required(client, "client"), batch)) return;
+    required(client, "client")->unfinished_writes->on_accessed(batch);
+    if (std::invoke(run, *client, batch)) return;
     // Not thrown, because a conflict is an everyday result.
     const Request& failed = failure_of(batch);
     status = static_cast<pagepool_status>(failed.status);  // It stands even if there is no memory for words.
@@ -89,15 +90,17 @@ pagepool_status on_checkpoint(const pagepool_checkpoint_options* options, pagepo
   });
 }
 
-template <typename Byte, typename MakeBatch>
-pagepool_status run_on_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
-                             Byte* bytes, size_t length, MakeBatch make_batch) {
-  std::vector<Request> batch;
-  const pagepool_status refusal = guarded([&] {
-    batch = make_batch(from_c(region), offset, {length == 0 ? bytes : required(bytes, "the buffer"), length});
-  });
-  if (refusal != PAGEPOOL_OK) return refusal;
-  return pagepool_run_batch(client, reinterpret_cast<pagepool_request*>(batch.data()), batch.size());
+template <typename Byte>
+std::span<Byte> bytes_at(Byte* bytes, size_t length) {
+  return {length == 0 ? bytes : required(bytes, "the buffer"), length};
+}
+
+pagepool_status run_unfinished(pagepool_client* client, std::vector<Request>& batch) {
+  return pagepool_run_unfinished(client, reinterpret_cast<pagepool_request*>(batch.data()), batch.size());
+}
+
+bool is_beyond_finishing(const Request& write) {
+  return write.status == Status::ambiguous || (write.status == Status::in_doubt && !write.resolvable());
 }
 
 /// Without a region it names id 0, which no region has.
@@ -335,13 +338,34 @@ pagepool_status pagepool_run_anew(pagepool_client* client, pagepool_request* req
 
 pagepool_status pagepool_read_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
                                     void* into, size_t length) {
-  return run_on_bytes(client, region, offset, static_cast<std::byte*>(into), length, Request::read_bytes);
+  std::vector<Request> batch;
+  const pagepool_status refusal = guarded([&] {
+    batch = Request::read_bytes(from_c(region), offset, bytes_at(static_cast<std::byte*>(into), length));
+  });
+  return refusal != PAGEPOOL_OK ? refusal : run_unfinished(client, batch);
 }
 
 pagepool_status pagepool_write_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
                                      const void* from, size_t length) {
-  return run_on_bytes(client, region, offset, static_cast<const std::byte*>(from), length,
-                      Request::write_bytes);
+  std::span<const std::byte> bytes;
+  std::vector<Request> batch;
+  bool is_repeat = false;
+  const pagepool_status refusal = guarded([&] {
+    bytes = bytes_at(static_cast<const std::byte*>(from), length);
+    batch = Request::write_bytes(from_c(region), offset, bytes);
+    is_repeat = required(client, "client")->unfinished_writes->resume(batch, bytes);
+  });
+  if (refusal != PAGEPOOL_OK) return refusal;
+  const pagepool_status status = run_unfinished(client, batch);
+  if (status == PAGEPOOL_OK) return status;
+  if (is_repeat && std::ranges::any_of(batch, is_beyond_finishing)) {
+    return fail(
+        Status::ambiguous,
+        "this call repeats one that failed, and whether all of that landed can no longer be told. The "
+        "next call writes the bytes anew");
+  }
+  guarded([&] { client->unfinished_writes->keep(std::move(batch), bytes); });
+  return status;
 }
 
 pagepool_status pagepool_submit(pagepool_client* client, pagepool_request* requests, size_t count,
@@ -349,9 +373,16 @@ pagepool_status pagepool_submit(pagepool_client* client, pagepool_request* reque
   return guarded([&] {
     *required(started, "started") = 0;
     required(done, "done");
-    *started = required(client, "client")->submit(as_requests(requests, count), [done](Request& request) {
+    pagepool::Completion complete = [done](Request& request) {
       done(reinterpret_cast<pagepool_request*>(&request));
-    });
+    };
+    if (required(client, "client")->unfinished_writes->has_any()) {
+      complete = [complete, writes = client->unfinished_writes](Request& request) {
+        writes->on_accessed({&request, 1});
+        complete(request);
+      };
+    }
+    *started = client->submit(as_requests(requests, count), std::move(complete));
   });
 }
 

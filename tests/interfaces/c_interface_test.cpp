@@ -51,6 +51,27 @@ TEST_F(CInterface, BytesCrossIntoThePagesThatARegionHasGrownBy) {
   EXPECT_EQ(pagepool_write_bytes(client, &region, 0, nullptr, 1), PAGEPOOL_INVALID);
 }
 
+TEST_F(CInterface, AWriteOfBytesThatIsRepeatedLandsOnceUnlessItsClientHasLooked) {
+  const std::string config = pool.config();
+  const pagepool_options options{.config = config.c_str(), .timeout_us = 30'000'000};
+  pagepool_client* other = nullptr;
+  ASSERT_EQ(pagepool_connect(&options, &other), PAGEPOOL_OK);
+  pagepool_region same{};
+  ASSERT_EQ(pagepool_open_region(other, region.name, &same), PAGEPOOL_OK);
+  for (const bool looks : {false, true}) {
+    const uint64_t offset = region.pages * PAGEPOOL_PAGE_SIZE - 2;  // Only its first two bytes land.
+    std::array<char, 5> found{};
+    EXPECT_EQ(pagepool_write_bytes(client, &region, offset, "1111", 4), PAGEPOOL_OUT_OF_RANGE);
+    EXPECT_EQ(pagepool_write_bytes(other, &same, offset, "22", 2), PAGEPOOL_OK);
+    EXPECT_EQ(pagepool_read_bytes(client, &region, offset - (looks ? 0 : 1), found.data(), 1), PAGEPOOL_OK);
+    EXPECT_EQ(pagepool_grow(client, &region, region.pages + 1), PAGEPOOL_OK);
+    EXPECT_EQ(pagepool_write_bytes(client, &region, offset, std::string("1111").data(), 4), PAGEPOOL_OK);
+    EXPECT_EQ(pagepool_read_bytes(client, &region, offset, found.data(), 4), PAGEPOOL_OK);
+    EXPECT_STREQ(found.data(), looks ? "1111" : "2211");
+  }
+  pagepool_close(other);
+}
+
 TEST_F(CInterface, ABatchGivesEachRequestItsOwnResult) {
   const Page written{"hello"};
   std::array batch{pagepool_write_request(&region, 0, written.data()),

@@ -8,7 +8,7 @@ foreach(folder base protocol client_core runtime client)
 endforeach()
 
 # It is static, so that a program still runs when it is installed, or copied to another machine.
-add_library(pagepool_static STATIC bindings/c/interface.cpp bindings/c/tables.cpp)
+add_library(pagepool_static STATIC bindings/c/interface.cpp bindings/c/tables.cpp bindings/c/unfinished_writes.cpp)
 add_library(pagepool::pagepool ALIAS pagepool_static)
 target_link_libraries(pagepool_static PRIVATE pagepool_client)
 target_include_directories(pagepool_static PUBLIC include)

@@ -1,0 +1,14 @@
+# A repeated `pagepool_write_bytes` landed twice
+
+**Found by** a tester who followed up the journal's admissions. A C program called it again after `in_doubt`, which was all that it could do. The second call replaced another client's write.
+
+**Cause.** Each call made new requests, and gave the caller none to run again.
+
+**Fix.** The client keeps the requests of a call that may have landed in part (`UnfinishedWrites`). The same bytes to the same place take them over. Any access to those bytes by that client ends that,
+since a program that has looked means a new write. If the outcome is gone, the repeat gives `ambiguous`.
+
+**Not chosen.** Resolving doubts inside the call breaks its timeout. A new call that hands out the requests leaves the old one unsafe. Remembering only each thread's last call misses a program that retries several writes in turn.
+
+**Cost.** An identical call that was meant as a new write, with no access in between, skips the pages that landed. Nothing can tell it from a retry. While any write is kept, each C access takes a lock and a look-up.
+
+**Test.** `CInterface.AWriteOfBytesThatIsRepeatedLandsOnceUnlessItsClientHasLooked`.
