@@ -21,7 +21,9 @@ A copy enrols with its origin's id, and is checked against the other two. Copies
 | How a copy learns of the fence | It asks whether its origin is still in the pool | A parent that pickles a handle and closes its client is plain use |
 | | The origin checks its lease as it pickles | Tasks that were pickled before the pause would still run |
 | | **The directory refuses it** | Chosen |
-| How the library is told | A field in `Options` | It changes a released struct. `Ancestry::Imposed` is exported for the Python module alone |
+| How the library is told | A field in `Options` | It changes a released struct |
+| | A hidden scope of the thread, exported for Python alone | Built in 78239f17. The test of the library's exports refused it, rightly |
+| | **A `Context` that carries the `Ancestry`** | Chosen. It reaches a table's own client too |
 
 ## A wrong guess
 

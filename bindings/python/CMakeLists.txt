@@ -13,7 +13,6 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS native/sleep_at_e
 file(STRINGS native/sleep_at_exit.cpp wrapped REGEX "^WRAP")
 list(TRANSFORM wrapped REPLACE "^[A-Z_]+\\(([A-Za-z_]+),.*" "LINKER:--wrap=\\1")
 target_link_options(pagepool_python PRIVATE ${wrapped})
-target_include_directories(pagepool_python PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(pagepool_python PRIVATE pagepool::pagepool)
 set_target_properties(pagepool_python PROPERTIES
   OUTPUT_NAME _native

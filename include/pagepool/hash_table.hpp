@@ -160,6 +160,9 @@ class HashTable {
   void limit_cache(std::size_t bytes) const;
   /// Discards the table for every task.
   void drop() const;
+  /// Of its client and of its region, which must be its own too.
+  [[nodiscard]] Ancestry ancestry() const;
+  [[nodiscard]] std::uint32_t region_id() const;
 
  private:
   explicit HashTable(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}

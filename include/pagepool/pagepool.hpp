@@ -36,6 +36,13 @@ class Error : public std::runtime_error {
   Status status_;
 };
 
+/// What a process needs to work on behalf of another's client, as Python's pickled handles do.
+struct Ancestry {
+  std::uint64_t origin = 0;  ///< That client's id.
+  std::string job;
+  std::uint64_t attempt = 0;
+};
+
 /// One event loop and one background thread, shared by any number of clients.
 ///
 /// A thread that waits in a call does the I/O itself. The background thread takes over whenever none does,
@@ -43,6 +50,9 @@ class Error : public std::runtime_error {
 class Context {
  public:
   Context();
+  /// Its clients have that job and attempt, whatever their options and environment say. Once the origin or
+  /// its job is fenced, so are they, and no more can join.
+  explicit Context(const Ancestry& ancestry);
   ~Context();
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
@@ -274,6 +284,8 @@ class Client {
 
   /// This incarnation's number, as `pagepool hosts` and `pagepool fence` know it.
   [[nodiscard]] std::uint64_t id() const;
+  /// It is its own origin, unless its Context names one.
+  [[nodiscard]] Ancestry ancestry() const;
 
   class Impl;
 

@@ -4,6 +4,8 @@ namespace pagepool {
 
 Context::Context() : impl_(std::make_unique<Impl>()) {}
 
+Context::Context(const Ancestry& ancestry) : Context() { impl_->ancestry = ancestry; }
+
 Context::~Context() {
   const Uncancelled whole;
   if (impl_->guard().forked()) std::ignore = impl_.release();

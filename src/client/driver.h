@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <latch>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -72,6 +73,8 @@ class Interruptible {
 /// which are still fit to be destroyed, so its sockets and buffers go with the Context.
 class Context::Impl {
  public:
+  std::optional<Ancestry> ancestry;  ///< Set before it has a client.
+
   using Lock = std::unique_lock<std::mutex>;
 
   Impl();

@@ -3,7 +3,7 @@
 #include <optional>
 #include <tuple>
 
-#include "client/ancestry.h"
+#include "pagepool/pagepool.hpp"
 
 namespace pagepool::python {
 
@@ -12,16 +12,15 @@ using AncestryTuple = std::tuple<uint64_t, std::string, uint64_t>;
 
 template <typename Handle>
 AncestryTuple ancestry_tuple_of(const Handle& handle) {
-  auto [origin, job, attempt] = Ancestry::of(handle);
-  return {origin, std::move(job), attempt};
+  Ancestry ancestry = handle.ancestry();
+  return {ancestry.origin, std::move(ancestry.job), ancestry.attempt};
 }
 
-/// Calls `connect`, which makes a client: a copy's, if there is an `ancestry`.
-auto with_ancestry(const std::optional<AncestryTuple>& given, const auto& connect) {
-  Ancestry ancestry;
-  if (given) std::tie(ancestry.origin, ancestry.job, ancestry.attempt) = *given;
-  const Ancestry::Imposed imposed(given ? &ancestry : nullptr);
-  return connect();
+/// For Options::context. Only a copy needs one.
+inline std::shared_ptr<Context> context_for(const std::optional<AncestryTuple>& ancestry) {
+  if (!ancestry) return nullptr;
+  const auto& [origin, job, attempt] = *ancestry;
+  return std::make_shared<Context>(Ancestry{origin, job, attempt});
 }
 
 }  // namespace pagepool::python

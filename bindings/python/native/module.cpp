@@ -26,8 +26,9 @@ ClientHolder connect(std::string config, std::string name, int64_t timeout_us, i
                         .directory_timeout = std::chrono::ceil<std::chrono::milliseconds>(
                             std::chrono::microseconds(directory_timeout_us)),
                         .max_in_flight = max_in_flight,
+                        .context = context_for(ancestry),
                         .job = std::move(job)};
-  return with_ancestry(ancestry, [&] { return ClientHolder(new Client(options)); });
+  return ClientHolder(new Client(options));
 }
 
 void raise_as_python(std::exception_ptr thrown) {

@@ -25,12 +25,8 @@ Holder<HashTable> hold(HashTable table) { return Holder<HashTable>(new HashTable
 
 Options options_for(const Way& way) {
   const auto& [config, timeout_us, ancestry] = std::get<0>(way);
-  return {.config = config, .timeout = std::chrono::microseconds(timeout_us)};
-}
-
-/// `open` is given the options for a client of the table's own.
-HashTable open_with_own_client(const Way& way, const auto& open) {
-  return with_ancestry(std::get<2>(std::get<0>(way)), [&] { return open(options_for(way)); });
+  return {
+      .config = config, .timeout = std::chrono::microseconds(timeout_us), .context = context_for(ancestry)};
 }
 
 Holder<HashTable> create_table(const Way& way, const std::string& name, const std::string& input,
@@ -58,17 +54,13 @@ std::vector<FieldTuple> fields_of(const HashTable& table) {
 Holder<HashTable> open_table(const Way& way, const std::string& name, const std::string& input) {
   const auto* client = std::get_if<Client*>(&way);
   return hold(client != nullptr ? HashTable::open(**client, name, input)
-                                : open_with_own_client(way, [&](const Options& options) {
-                                    return HashTable::open(name, input, options);
-                                  }));
+                                : HashTable::open(name, input, options_for(way)));
 }
 
 Holder<HashTable> open_any_table(const Way& way, const std::string& name) {
   const auto* client = std::get_if<Client*>(&way);
   return hold(client != nullptr ? HashTable::open_any(**client, name)
-                                : open_with_own_client(way, [&](const Options& options) {
-                                    return HashTable::open_any(name, options);
-                                  }));
+                                : HashTable::open_any(name, options_for(way)));
 }
 
 Holder<HashTable> adopt(const HashTable& table, const std::string& input, uint32_t writers) {
@@ -215,7 +207,7 @@ void declare_tables(py::module_& module) {
       .def_static("open_any", &open_any_table, waits, keeps_client)
       .def("adopt", &adopt, waits, keeps_client)
       .def("ancestry", &ancestry_tuple_of<HashTable>)
-      .def("region_id", &Ancestry::region_of)
+      .def("region_id", &HashTable::region_id)
       .def("input", &HashTable::input)
       .def("shape", &HashTable::shape)
       .def("fields", &fields_of)
