@@ -35,6 +35,7 @@ A request must wait if *any* older failure of its page has been in use since. A 
 
 - "A request that is `invalid` can never be finished." A negative timeout is `invalid` too, and can be mended without changing the request. Only a malformed one holds nothing back.
 - The simulator's first model of the rule failed 10 of 28 seeds, by faults of the model: a read that fails beside no write has no permit, and so no age. Giving it one would cost every read-only job a permit for each failure.
+- "A conflict that is submitted again is a new write." A program that submits a failed batch whole then had a failed swap refused behind the conflict ahead of it. `MixedCalls.*` caught that. An unchanged conflict is now in nobody's way.
 
 ## What checks it
 

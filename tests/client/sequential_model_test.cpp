@@ -46,6 +46,7 @@ class MixedProgram {
     Swap<uint64_t> words;  ///< Its buffer.
     uint64_t age = 0;
     bool is_misplaced = false;
+    bool is_repeat = false;  ///< Of a conflict.
     Request result;
   };
 
@@ -72,6 +73,7 @@ class MixedProgram {
     for (Request& request : array) {
       if (!request.finished()) continue;
       item_of(request).age = 0;
+      item_of(request).is_repeat = true;
       if (way_ != Way::kCutSubmit) request = new_request();
     }
     is_parted_ = way_ == Way::kOneAtATime && !array.empty();
@@ -104,7 +106,7 @@ class MixedProgram {
                 request.operation == Operation::fetch_add && ahead.operation == request.operation;
             return ahead.page == request.page && (!writes || (ahead.offset == request.offset && !both_add));
           });
-      if (writes ? item.age == 0 : is_misplaced) in_the_way.push_back(request);
+      if (writes ? item.age == 0 && !item.is_repeat : is_misplaced) in_the_way.push_back(request);
       if (writes && is_misplaced) item.is_misplaced = true;
       if (item.age == 0 || (!writes && is_misplaced)) item.age = ++taken_;
     }
@@ -124,7 +126,7 @@ class MixedProgram {
     std::map<std::pair<uint64_t, uint32_t>, uint64_t> words;
     std::map<uint64_t, uint64_t> versions;
     std::ranges::sort(outcomes_, {}, &Item::age);
-    for (const auto& [buffer, age, is_misplaced, result] : outcomes_) {
+    for (const auto& [buffer, age, is_misplaced, is_repeat, result] : outcomes_) {
       SCOPED_TRACE(testing::Message() << "request " << age);
       uint64_t& word = words[{result.page, result.offset}];
       const bool swaps = result.operation == Operation::compare_swap;

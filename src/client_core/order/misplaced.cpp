@@ -54,7 +54,7 @@ std::vector<uint64_t> misplaced_failures(std::span<const Request> requests, cons
     return is_unsent(each) && permits.is_own(mark_in(each));
   };
   const auto is_new_write = [&](const Request& each) {
-    return is_write(each.operation) && is_unsent(each) && !is_failure(each) && cut_in(each).at == 0;
+    return is_write(each.operation) && is_unsent(each) && !is_failure(each) && !was_given_before(each);
   };
   while (!requests.empty() && !is_failure(requests.back())) requests = requests.first(requests.size() - 1);
   requests = {std::ranges::find_if(requests, is_new_write), requests.end()};

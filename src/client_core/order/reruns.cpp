@@ -19,6 +19,10 @@ constexpr uint32_t kMarkShift = std::bit_width(kDigestBits);
 constexpr uint64_t kOwnBits = ~(Request::kResolvable | kDigestBits);
 /// A refusal has hidden a conflict, or a read's `ok`. Only a write in doubt has another use for this bit.
 constexpr uint64_t kHidesOutcome = Request::kResolvable;
+// A cut has its RerunSigns in the low bits of `version`. The second, alone, marks a conflict that is
+// repeated.
+constexpr uint64_t kHasOpen = 1;
+constexpr uint64_t kHasUnfinished = 2;
 /// In place of the digest of a request that is finished, and whose ticket must stay as it is.
 constexpr uint32_t kUntouched = UINT32_MAX;
 
@@ -128,13 +132,19 @@ bool stays_refused(const Request& request) {
 
 /// Makes the request unfinished. It keeps its receipt, a cut, and its mark unless it has been changed.
 void make_unfinished(Request& request) {
+  const bool may_have_landed = request.in_doubt || looks_landed(request);
   if (has_outcome(request)) {
     request.previous = 0;  // What a word held must not pass for a mark.
     request.ticket &= ~kHidesOutcome;
   }
-  if (request.finished() || request.status == Status::ambiguous) request.version = 0;
+  if (cut_in(request).at == 0) request.version = 0;
   // A failure has no ticket if its last call threw, and is then taken to be unchanged.
-  if (mark_in(request) != 0 && request.ticket != 0 && past_of(request) == Past::kNone) set_mark(request, 0);
+  if (request.ticket != 0 && mark_in(request) != 0) {
+    if (past_of(request) == Past::kNone) set_mark(request, 0);
+  } else if (request.ticket != 0 && is_write(request.operation) && !may_have_landed &&
+             past_of(request) != Past::kNone) {
+    request.version |= kHasUnfinished;
+  }
   request.status = request.in_doubt ? Status::in_doubt : Status::retry;
 }
 
@@ -300,12 +310,14 @@ void conclude_submitted(Request& request, uint32_t digest) {
 Cut cut_in(const Request& request) {
   if (request.status == Status::ambiguous) return {.signs = {.has_open = true}};
   const uint64_t bits = request.finished() ? 0 : request.version;
-  return {bits >> 2U, {(bits & 1U) != 0, (bits & 2U) != 0}};
+  return {bits >> 2U, {(bits & kHasOpen) != 0, (bits & kHasUnfinished) != 0}};
 }
 
 bool is_judged(const Request& request) {
   return request.status == Status::ambiguous ? stays_refused(request) : cut_in(request).at != 0;
 }
+
+bool was_given_before(const Request& request) { return request.version != 0; }
 
 uint64_t first_cut_in(std::span<const Request> requests) {
   uint64_t first = 0;
@@ -325,7 +337,8 @@ void reopen_cut(std::span<Request> requests) {
 void set_cut(std::span<Request> requests, uint64_t at, RerunSigns signs) {
   for (Request& request : requests) {
     if (is_judged(request)) continue;
-    request.version = at << 2U | (signs.has_open ? 1U : 0U) | (signs.has_unfinished ? 2U : 0U);
+    request.version =
+        at << 2U | (signs.has_open ? kHasOpen : 0) | (signs.has_unfinished ? kHasUnfinished : 0);
   }
 }
 

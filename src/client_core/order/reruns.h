@@ -78,6 +78,9 @@ struct Cut {
 [[nodiscard]] Cut cut_in(const Request& request);
 /// Whether an earlier submit() has been given it, and has not taken it further.
 [[nodiscard]] bool is_judged(const Request& request);
+/// Of one that is about to run, and has no mark: whether it is part of a rest, or repeats a conflict
+/// unchanged.
+[[nodiscard]] bool was_given_before(const Request& request);
 /// The earliest `at`, or zero.
 [[nodiscard]] uint64_t first_cut_in(std::span<const Request> requests);
 /// Comes after judge_submitted(). A conflict or a refusal has no room for a cut until it is unfinished.
