@@ -6,4 +6,6 @@
 
 **Fix.** It has the origin's id, job and attempt, and [the directory bars it](../bars-against-late-clients.md).
 
+A tester of that fix found that the fence of an origin which had already left reported success, and spared its copies. It now bars and retires them too: `LateClients.SoTheyAreIfItHasLeft`.
+
 **Test.** `LateClients.Copies*`, `test_copies_are_fenced_with_their_job_whatever_their_environment`, and the planted bug `fence-is-forgotten`.

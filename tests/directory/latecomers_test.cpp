@@ -86,6 +86,16 @@ TEST_F(LateClients, CopiesAreFencedWithTheirOrigin) {
   EXPECT_TRUE(is_in(copy_of(other, "")));
 }
 
+TEST_F(LateClients, SoTheyAreIfItHasLeft) {
+  const Joined origin = join({.name = "origin"});
+  leave(origin);
+  const Joined copy = copy_of(origin, "");
+  ASSERT_TRUE(is_in(copy));
+  fence({{"host", raw(origin.id)}});
+  EXPECT_FALSE(is_in(copy));
+  EXPECT_FALSE(is_in(copy_of(origin, "")));
+}
+
 TEST_F(LateClients, CopiesAreFencedWithTheirOriginsJobThoughTheOriginHasLeft) {
   const Joined origin = join({.name = "origin", .job = "17/step"});
   leave(origin);

@@ -284,6 +284,13 @@ def test_copies_are_fenced_with_their_job_whatever_their_environment(pool, monke
             copied_table.writer(0)
 
 
+def test_a_copy_has_the_size_that_the_region_has_grown_to(pool):
+    with pagepool.Client(pool.config, timeout=60) as client:
+        region = client.create_region("grown-copy", 1)
+        pickle.loads(pickle.dumps(region)).grow(3)
+        assert pickle.loads(pickle.dumps(region)).pages == 3
+
+
 def test_a_process_pool_is_told_of_a_copy_that_cannot_be_opened(create, pool):
     spawning = multiprocessing.get_context("spawn")
     with pagepool.Client(pool.config, timeout=60) as client, spawning.Pool(1) as workers:

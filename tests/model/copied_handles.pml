@@ -1,4 +1,4 @@
-/* A client has had its handle copied. It may leave, and the copies join at any time. An operator fences the client, or
+/* A client has had its handle copied. The copies join at any time, and it makes no difference whether it has left. An operator fences the client, or
  * its job: that fence notes the newest id, and then retires the job's clients one at a time.
  *
  * Once the fence is done, no copy is in the pool.
@@ -8,7 +8,6 @@
 
 byte id[COPIES];
 bit is_listed[COPIES];
-bit has_origin = true;
 byte newest = ORIGIN;
 byte job_bar;
 bit client_bar, is_done;
@@ -31,13 +30,11 @@ active [COPIES] proctype copy() {
   }
 }
 
-active proctype origin() { has_origin = false }
-
 active proctype operator() {
   byte limit, c;
   if
   :: atomic {  /* ClientService::shut_out(). */
-       has_origin -> has_origin = false; client_bar = true;
+       client_bar = true;
 #ifndef WITHOUT_FENCING_COPIES_WITH_ORIGIN
        for (c : 0 .. COPIES - 1) { is_listed[c] = false }
 #endif

@@ -271,6 +271,10 @@ class Client:
             raise Invalid("the client is closed")
         return connection
 
+    def _opened(self, region: _native.Region) -> _native.Region:
+        """With the size that this client has found."""
+        return region
+
     def _run(self, batch: Batch, result: Callable[[Batch], Result]) -> Result:
         connection = self._connection()
         again = partial(self._run, batch, result)
@@ -311,24 +315,30 @@ class _ClientOfCopy(Client):
     def __init__(self, descent: _Descent, region: _native.Region) -> None:
         self._descent = descent
         self._region = region
-        self._connected: list[_native.Client] = []
+        self._connected: list[tuple[_native.Client, _native.Region]] = []
 
     def _connection(self) -> _native.Client:
         if not self._connected:
             self._connected.append(self._connect())
             del self._connected[1:]  # Another thread was quicker.
-        return self._connected[0]
+        return self._connected[0][0]
 
-    def _connect(self) -> _native.Client:
+    def _opened(self, region: _native.Region) -> _native.Region:
+        self._connection()
+        found = self._connected[0][1]
+        return found if found.pages > region.pages else region
+
+    def _connect(self) -> tuple[_native.Client, _native.Region]:
         assert self._descent
         config, timeout, directory_timeout, places, ancestry = self._descent
         connection = _native.Client(
             config, b"", timeout, directory_timeout, places, b"", ancestry)
         try:
-            if connection.open_region(self._region.name).id != self._region.id:
+            found = connection.open_region(self._region.name)
+            if found.id != self._region.id:
                 raise NoRegion(f"the region {_name_of(self._region)} has been "
                                "dropped and made again")
-            return connection
+            return connection, found
         finally:
             del connection  # Or a traceback would keep it open.
 
@@ -357,9 +367,17 @@ class Region:
 
     def __init__(self, client: Client, region: _native.Region) -> None:
         self._client = client
-        self._region = region
+        self._known = region
         self.name = _name_of(region)
-        self.pages = region.pages
+
+    @property
+    def pages(self) -> int:
+        """Its size when this handle opened it, or last made it grow."""
+        return self._region.pages
+
+    @property
+    def _region(self) -> _native.Region:
+        return self._client._opened(self._known)
 
     def __enter__(self) -> Region:
         return self
@@ -378,7 +396,7 @@ class Region:
         if self._client._descent is None:
             raise Invalid("a region of a client that has a name cannot be "
                           "pickled, since a takeover would not fence its copy")
-        region = self._region
+        region = self._known
         return _copy_of, (
             self._client._descent, region.id, region.pages, region.name)
 
@@ -388,9 +406,8 @@ class Region:
         Every client that has it open can use them at once. Raises NoSpace,
         and changes nothing, if they do not fit.
         """
-        self._region = self._client._connection().grow(
+        self._known = self._client._connection().grow(
             self._region, _size(pages))
-        self.pages = self._region.pages
 
     def seal(self) -> None:
         """Makes the region read-only for good, so that reads are cached.
