@@ -382,7 +382,7 @@ pagepool_status pagepool_submit(pagepool_client* client, pagepool_request* reque
         complete(request);
       };
     }
-    *started = client->submit(as_requests(requests, count), std::move(complete));
+    *started = client->submit(as_requests(requests, count), complete);
   });
 }
 
