@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.open_bugs.harness.checks import CONTROL, verdict, within
+from tests.open_bugs.harness.checks import CONTROL, sh, verdict, within
 from tests.open_bugs.harness.daemons import Local
 from tests.open_bugs.harness.programs import Agent
 from tests.open_bugs.harness.tasks import Task
@@ -28,6 +28,7 @@ def drops() -> int:
     return p.directories_logs().count("stopped reading")
 
 
+sh("mount -t tmpfs scratch $TMPDIR")  # For quick commits.
 p = Local(3)
 p.servers(3)
 with ThreadPoolExecutor(16) as threads:

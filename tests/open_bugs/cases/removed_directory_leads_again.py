@@ -12,6 +12,7 @@ from tests.open_bugs.harness.daemons import Local
 
 p = Local(5)
 p.servers(2)
+need("sound pool", p.is_well)
 old_file = shutil.copy(p.config, p.folder / "old.toml")
 p.kill("d3", "etcd3", "d4", "etcd4")
 need("leader", p.is_led)

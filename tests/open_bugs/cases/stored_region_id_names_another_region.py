@@ -4,13 +4,14 @@ Regions are made and dropped until the id comes round, so this shows the harm an
 With --control the other region gets the next id.
 """
 
+import math
 import subprocess
 import time
 
-from tests.open_bugs.harness.calls import fill
 from tests.open_bugs.harness.checks import CONTROL, need, sh, verdict
 from tests.open_bugs.harness.daemons import Local
 from tests.open_bugs.harness.programs import compile_client
+from tests.open_bugs.harness.tasks import Task
 
 PROGRAM = r"""
 #include <pagepool/pagepool.h>
@@ -26,15 +27,22 @@ int main(int count, char** words) {
   printf("%s", status == PAGEPOOL_OK ? text : pagepool_status_name(status));
 }
 """
+# A process of its own, since one refuses an id that it has known for another region.
+MAKER = """
+import time
+from tests.open_bugs.harness.calls import fill
+name, wanted, end = sys.argv[1], float(sys.argv[2]), time.monotonic() + float(sys.argv[3])
+with pagepool.Client(timeout=10) as client:
+    while (region := client.create_region(name, 1))._region.id < wanted and time.monotonic() < end:
+        client.drop_region(name)
+    fill(region, name)
+print(region._region.id)
+"""
 
 
-def make(name: str, has_arrived) -> int:
+def make(name: str, up_to_id: float = math.inf, seconds: float = math.inf) -> int:
     """Makes the region again and again. Gives its last id."""
-    with p.client(timeout=10) as client:
-        while not has_arrived((region := client.create_region(name, 1))._region.id):
-            client.drop_region(name)
-        fill(region, name)
-        return region._region.id
+    return int(Task(MAKER, name, up_to_id, seconds).hear())
 
 
 def run(*words: str) -> str:
@@ -45,19 +53,20 @@ sh("mount -t tmpfs scratch $TMPDIR")  # For quick commits.
 p = Local()
 compile_client(PROGRAM, p.folder / "program", "c")
 p.servers(2, memory="16MiB")
-make("first", lambda _: True)
+make("first", seconds=0)
+p.run("region", "drop", "first", "--yes")
 p.copy_etcd()
 began = time.monotonic()
-wanted = make("mine", lambda _: time.monotonic() > began + 20) + CONTROL
+wanted = make("mine", seconds=30) + CONTROL
 run("mine", "keep")
-while time.monotonic() < began + 85:
+while time.monotonic() < began + 200:
     p.kill("s0", "s1")
     p.restore_etcd()
     joins = p.log("d0").count(" is joining")
     p.start_again("d0", "s0", "s1")
     need("new servers", lambda: p.log("d0").count(" is joining") >= joins + 2)
     p.need_up(2)
-    if make("theirs", lambda number: number >= wanted) == wanted:
+    if make("theirs", up_to_id=wanted) == wanted:
         found = run("theirs")
         verdict(found == "theirs", f"the stored handle of the region 'mine' reads: {found}")
 verdict(False, "each restore skipped that id")
