@@ -130,10 +130,16 @@ TEST_F(UnfinishedWork, ADrainLeavesADroppedRegionAlone) {
   run_until([&] { return !table().moves().empty(); });
   send(drop_of("r"));
   run_until([&] { return table().region_named("r") == nullptr; });
+  EXPECT_TRUE(table().moves().empty());
+  const Epoch dropped_at = table().totals().horizon;
+  // A new order gives the drain a turn at once.
+  admin({{"command", "drain"}, {"server", "s0"}, {"rate", uint64_t{1} << 30U}});
+  ASSERT_FALSE(table().runs().empty());
   run_until([&] {
     EXPECT_TRUE(table().moves().empty());
     return table().regions().empty();
   });
+  EXPECT_EQ(table().totals().horizon, dropped_at);
 }
 
 TEST_F(UnfinishedWork, ClientsAreToldOfNoPageOfAGrowthThatIsTakenBack) {
