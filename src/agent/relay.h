@@ -50,9 +50,9 @@ class Relay {
   /// An attempt that is at a shard, in line for one, or to be served by another.
   struct Passage {
     [[nodiscard]] bool shares() const { return kind.link != kNoLink; }
-    void for_each_window(auto visit) const {
-      for (ServerWindow* window : windows) {
-        if (window != nullptr) visit(*window);
+    void for_each_server(auto visit) const {
+      for (ServerLinks* server : servers) {
+        if (server != nullptr) visit(*server);
       }
     }
 
@@ -72,7 +72,7 @@ class Relay {
     bool holds_back = false;  ///< It has been sent, and like reads wait for it to end.
     SharedReads::Kind kind{};
     LinkId line{};  ///< Its link, or what stands for a server whose window it waits for.
-    std::array<ServerWindow*, 2> windows{};  ///< Of its two servers, once it has been sent.
+    std::array<ServerLinks*, 2> servers{};  ///< Whose windows it is in, once it has been sent.
   };
   using Passages = Slots<Passage, uint64_t{1} << 24U>;
 
@@ -103,6 +103,7 @@ class Relay {
   /// Frees the slot, and returns the guest if it is still here.
   Guest* end(Slot slot);
   void keep_turn(const Passage& passage, Instant now);
+  void leave_windows_overdue(const Passage& passage, Instant now) const;
   void give_up(Slot slot);
   void add_waiting(LinkId guest);
   void on_not_here(const Passage& passage, bool named, Instant now);

@@ -58,6 +58,29 @@ TEST_F(NarrowWindow, HoldsWhereTheServerIsOnlyTheBackupButForNoOtherPage) {
   EXPECT_EQ(attempts_at(kD, 20).size(), 20);
 }
 
+TEST_F(NarrowWindow, AServerThatHasStalledNarrowsNoWindowOfItsPartners) {
+  move_to(kD, kE);
+  now += settings.grace();
+  tell(link(kE), TryAgain{});
+  ASSERT_EQ(attempts_at(kD, 8).size(), 8);
+  agent.on_turn(now += 110ms);
+  ASSERT_EQ(network.take<Bounced>(guest).size(), 8);
+  move_to(kE, kNoShard);
+  EXPECT_EQ(attempts_at(kE, 20).size(), 20);
+}
+
+TEST_F(NarrowWindow, ADelayOnTheWayToEveryServerNarrowsNoFurther) {
+  move_to(kD, kE);
+  const auto sent_in_slow_round = [&] {
+    const auto sent = attempts_at(kD, 8);
+    now += 45ms;
+    for (const auto& attempt : sent) tell(link(kD), Answer{attempt.message.tag});
+    return sent.size();
+  };
+  for (int round = 0; round < 8; ++round) sent_in_slow_round();
+  EXPECT_GE(sent_in_slow_round(), 4);
+}
+
 TEST_F(NarrowWindow, AttemptsGiveBackTheirRoomWhenTheirLinkBreaks) {
   ASSERT_EQ(attempts_at(kA, 3).size(), 2);
   move_to(kC, kD);

@@ -28,6 +28,7 @@ class ManyShards : public ClientStory {
   }
 
   void answer_as(ShardId shard) {
+    if (link(shard) == kNoLink) return;
     for (const auto& [renew, payload] : network.take<Renew>(link(shard))) {
       if (ends_.contains(shard)) least_left = std::min(least_left, ends_[shard] - (now + kShardsAhead));
       ends_[shard] = renew.lease_end;
@@ -66,6 +67,30 @@ TEST_F(ManyShards, ALinkThatIsUsedIsRenewedAsSeldomAndAsSafely) {
   EXPECT_NEAR(renewals[kA], 33, 1);
   EXPECT_GT(least_left, settings.link_timeout);
   EXPECT_LE(longest_gap, settings.host_lease / 5);
+}
+
+TEST_F(ManyShards, APauseThatOutlastsALinksLeaseCostsOnlyThatLink) {
+  for (const Duration pause : {2000ms, 3900ms}) {
+    for (const int before = renewals[kA]; renewals[kA] == before;) live(10ms);
+    live(settings.host_lease * 6 / 10);  // Its next turn is about to come.
+    Request write = Request::write(region, 0, buffer);
+    write.timeout = 1min;
+    submit(write);
+    const Access first = access_at(kA);
+    now += pause;
+    ASSERT_LE(first.lease_end, now + kShardsAhead);
+    cut(link(kA));
+    while (link(kA) == kNoLink) live(1ms);
+    welcome(kA, Standing::kNew);
+    live(settings.host_lease / 5);
+    answer(kB, access_at(kB), Verdict::kNotHere);  // It asks the backup while the link is down.
+    live(settings.host_lease / 5);
+    const Access again = access_at(kA);
+    EXPECT_EQ(again.sequence, first.sequence);
+    answer(kA, again, Verdict::kDone);
+    EXPECT_EQ(outcome(write), "ok");
+    finished.clear();
+  }
 }
 
 TEST_F(ManyShards, APackedLayoutLeadsToThePage) {

@@ -72,10 +72,19 @@ TEST_F(Window, TheSecondRoundTripOfAWriteOnALongPathIsNoQueue) {
   for (int writes = 0; writes < 10; ++writes) EXPECT_EQ(round(80ms), 64);
 }
 
-TEST_F(Window, ARouteThatHasBecomeLongerIsNotAQueueForEver) {
-  round(60ms);
+TEST_F(Window, ADelayThatAllServersHaveIsPutUpWithUpToAPoint) {
+  window.set_common_delay(40ms);
+  for (const Duration round_trip : {60ms, 40ms, 60ms}) EXPECT_EQ(round(round_trip), 64);
+  window.set_common_delay(100ms);
+  round(100ms);
+  EXPECT_LT(round(100ms), 64);
+}
+
+TEST_F(Window, ARouteThatHasBecomeMuchLongerIsNotAQueueForEver) {
+  round(200ms);
   const Instant changed = now;
-  while (round(60ms) < 64) ASSERT_LT(now, changed + 90s);
+  while (round(200ms) < 64) ASSERT_LT(now, changed + 120s);
+  EXPECT_GT(now, changed + 30s);
 }
 
 }  // namespace

@@ -42,6 +42,14 @@ TEST_F(Stalls, AShardThatOnlyWaitsForItsPartnerHasNot) {
   EXPECT_EQ(outcome(read), "unfinished");
 }
 
+TEST_F(Stalls, AShardThatAnswersPromptlyAndThenStallsInTheSameRoundHas) {
+  read_from_a();
+  pass(2 * stall_of(settings));
+  const std::vector<Trouble> troubles = next_troubles({kB, kC});
+  ASSERT_EQ(troubles.size(), 1);
+  EXPECT_GT(troubles[0].stalled, health_round_of(settings) / 2);
+}
+
 TEST_F(Stalls, TheClientsOwnPauseIsNobodysStall) {
   read_from_a();
   pass(stall_of(settings) / 2, false);

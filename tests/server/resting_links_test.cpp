@@ -93,18 +93,20 @@ TEST_F(RestingLinks, TellOfAFinishedWriteAtTheNextHeartbeat) {
   EXPECT_EQ(pings_in(4 * kRound), 8);
 }
 
-TEST_F(RestingLinks, BehindAQueueAFinishedWriteWaitsForTheLinksTurn) {
+TEST_F(RestingLinks, BehindAQueueOnlyManyFinishedWritesBringAPing) {
   pings_in(kRound);
   std::ignore = partners_->take_queued();
   delay_ = 10ms;
-  size_t pings = 0;
-  for (Duration passed{}; passed < kRound; passed += kBeat) {
+  const auto pings_after = [&](int writes) {
     answer_ping(heartbeats_, {.asked = context_->now - delay_});
     std::ignore = partners_->take_queued();
-    partners_->on_heard(kThird, writes_);
-    pings += pings_in(kBeat);
-  }
+    for (int write = 0; write < writes; ++write) partners_->on_heard(kThird, writes_);
+    return pings_in(kBeat);
+  };
+  size_t pings = 0;
+  for (int beat = 0; beat < kRound / kBeat; ++beat) pings += pings_after(beat % 5 == 0 ? 1 : 0);
   EXPECT_EQ(pings, 2);
+  for (int beat = 0; beat < 5; ++beat) EXPECT_GE(pings_after(16), 1) << "the backup may be full by now";
 }
 
 TEST_F(RestingLinks, ShowASilentServerAsSoon) {
@@ -151,7 +153,9 @@ TEST_F(RestingLinks, AskForThoseNamesThoughTheServerIsHeard) {
 TEST_F(RestingLinks, ShowAShardThatHangsAlone) {
   answered_.clear();
   named_ = {kThird};
-  EXPECT_EQ(pings_in(3 * kBeat), 1);
+  EXPECT_EQ(pings_in(2 * kBeat), 1);
+  EXPECT_FALSE(is_suspected());
+  pings_in(kBeat);
   EXPECT_TRUE(is_suspected());
   pings_in(1s);
   EXPECT_TRUE(is_suspected());
@@ -183,6 +187,13 @@ TEST_F(RestingLinks, ShowACutLinkForWritesAsSoonIfAReadWaitsOnIt) {
 TEST_F(RestingLinks, ShowACutLinkThatNobodyUsesAfterItsTurn) {
   answered_.erase(writes_);
   pings_in(kRound + kStageSettings.link_timeout);
+  EXPECT_TRUE(is_suspected());
+}
+
+TEST_F(RestingLinks, ShowAShardThatRunsBehindTwoCutLinksOnceAWriteWaits) {
+  answered_.clear();
+  partners_->on_write_sent(kThird);
+  pings_in(1700ms);
   EXPECT_TRUE(is_suspected());
 }
 

@@ -39,13 +39,13 @@ class Revocations : public ShardStage {
 
 TEST_F(Revocations, GoNoFasterThanTheirAnswersCome) {
   begin_move_with(9);
-  EXPECT_EQ(told_in(19ms, 9), 2);
-  EXPECT_EQ(told_in(20ms, 9), 2);
+  EXPECT_EQ(told_in(kStageSettings.revoke_deadline - 1ms, 9), 2);
+  EXPECT_EQ(told_in(kStageSettings.revoke_deadline, 9), 2);
 }
 
 TEST_F(Revocations, HoldersThatAreSilentDelayTheOthersOnlyOnce) {
   begin_move_with(9);
-  EXPECT_EQ(told_in(22ms, 2), 9);
+  EXPECT_EQ(told_in(kStageSettings.revoke_deadline + 2ms, 2), 9);
 }
 
 }  // namespace

@@ -32,12 +32,12 @@ class OneHeartbeat : public testing::Test {
 
   static ShardId id_of(uint32_t index) { return ShardId{index + 1}; }
 
-  void start() {
+  void start(uint32_t members = kShards) {
     const ShardConfig config{settings, {.shards = kShards, .capacity_pages = 1000}, {{"directory", 1}}, 1};
     for (uint32_t index = 0; index < kShards; ++index) {
       std::ignore = threads.emplace_back(config).shard.on_turn(now);
       View view{.complete = true, .enrolled = {{kClient}}};
-      for (uint32_t other = 0; other < kShards; ++other) view.members.push_back({id_of(other), {"shard", 1}});
+      for (uint32_t other = 0; other < members; ++other) view.members.push_back({id_of(other), {"shard", 1}});
       tell(index, view);
     }
     beat(4);
@@ -100,6 +100,28 @@ class OneHeartbeat : public testing::Test {
 
   uint64_t serials_ = 0;
 };
+
+TEST_F(OneHeartbeat, InALargePoolAPongNamesASiblingThatHangs) {
+  start(70);
+  Thread& asked = threads[0];
+  const LinkId partner = asked.network.accept();
+  asked.shard.on_accept(partner, Role::kServer, now);
+  deliver(asked.shard, partner, PeerHello{id_of(50), id_of(0)}, now);
+  const auto named = [&] {
+    deliver(asked.shard, partner, Ping{.asked = now}, now);
+    return asked.network.take_one<Pong>(partner).hung;
+  };
+  EXPECT_THAT(named(), ElementsAre());
+  threads[2].hangs = true;
+  const Duration to_name = settings.brief_silence() + settings.heartbeat;
+  beat(static_cast<int>(to_name / settings.heartbeat));
+  EXPECT_THAT(named(), ElementsAre(id_of(2)));
+  // RestingLinks holds the other two steps to their times: a partner asks as often, and then suspects.
+  EXPECT_LE(2 * to_name + 3 * settings.heartbeat, settings.silence + 250ms);
+  threads[2].hangs = false;
+  beat(2);
+  EXPECT_THAT(named(), ElementsAre());
+}
 
 TEST_F(OneHeartbeat, ServesAServerInWhichNothingHappens) {
   start();

@@ -12,6 +12,9 @@ constexpr double kLeastLimit = 1.0 / 32;
 constexpr double kSlowStep = 0.1;
 /// The limit ends so long after its last cut.
 constexpr Duration kCalm = 10s;
+/// Under load every port has some queue, so only a delay in this range passes for the machine's own link's.
+constexpr Duration kLeastCommonDelay = 15ms;
+constexpr Duration kMostCommonDelay = 50ms;
 /// They take a minute. A delay that outlasts them is no queue of ours, but a route that has become longer.
 constexpr uint32_t kMostCutsInVain = 100;
 
@@ -23,7 +26,11 @@ Instant ServerWindow::opens() const {
 }
 
 // The shortest round trip is a read's or a renewal's, and a write takes two.
-Duration ServerWindow::target() const { return kTargetQueue + 2 * shortest_; }
+Duration ServerWindow::target() const { return kTargetQueue + 2 * shortest_ + common_; }
+
+void ServerWindow::set_common_delay(Duration delay) {
+  common_ = delay < kLeastCommonDelay ? Duration{} : std::min(delay, kMostCommonDelay);
+}
 
 void ServerWindow::on_answered(Instant sent, Instant now) {
   on_round_trip(sent, now);
@@ -48,7 +55,7 @@ void ServerWindow::on_round_trip(Instant sent, Instant now) {
 
 void ServerWindow::grow() {
   cuts_in_vain_ = 0;
-  const double step = queue() <= target() / 4 ? 1 : kSlowStep / std::max(limit_, 1.0);
+  const double step = queue() <= common_ + (target() - common_) / 4 ? 1 : kSlowStep / std::max(limit_, 1.0);
   const double most = std::max(limit_, kHeadroom * std::max(under_way_, 1U));
   limit_ = std::min(limit_ + step * std::min(limit_, 1.0), most);
 }

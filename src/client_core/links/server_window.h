@@ -27,10 +27,12 @@ class ServerWindow {
   // One of these ends each attempt.
   void on_answered(Instant sent, Instant now);
   void on_overdue(Instant sent, Instant now);
-  void on_link_lost() { --under_way_; }
+  void on_failed_elsewhere() { --under_way_; }
 
   /// Of a renewal, which takes no room.
   void on_round_trip(Instant sent, Instant now);
+  /// The least queue() of all servers. It is at the machine's own link, where others' traffic may keep it.
+  void set_common_delay(Duration delay);
 
  private:
   [[nodiscard]] Duration target() const;
@@ -44,6 +46,7 @@ class ServerWindow {
   std::array<Duration, 3> queued_{};
   uint64_t samples_ = 0;
   Duration shortest_ = 1h;
+  Duration common_{};
   Instant cut_ = Instant::min();
   Instant paused_until_ = Instant::min();
 };

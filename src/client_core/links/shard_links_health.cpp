@@ -4,6 +4,8 @@
 namespace pagepool {
 namespace {
 
+constexpr int kShortQueuesInStall = 5;
+
 /// Whether the shard has answered on it. That the client's lease is in doubt is no fault of the shard's.
 bool is_up(const ShardLink& link) { return link.state == ShardLink::State::kUnvouched || link.ready(); }
 
@@ -31,9 +33,19 @@ ProbeTrain::Echo ShardLinks::on_echo(ShardLink& link, const Probe& probe, Bytes 
 void ShardLinks::on_heard(ShardLink& link, Instant now) {
   excuse_own_pause(now);
   link.heard_since_look = true;
-  link.server->is_doubted = false;
+  link.server->heard = now;
+  if (now >= next_comparison_) compare_servers(now);
   link.gauge.on_heard(now, stall_of(settings_));
   if (!link.question && !link.train.is_under_way()) link.gauge.on_settled();
+}
+
+void ShardLinks::compare_servers(Instant now) {
+  next_comparison_ = now + stall_of(settings_);
+  Duration common = Duration::max();
+  for (const auto& [process, server] : servers_) {
+    if (server.heard > now - settings_.host_lease) common = std::min(common, server.window.queue());
+  }
+  for (auto& [process, server] : servers_) server.window.set_common_delay(common);
 }
 
 void ShardLinks::excuse_own_pause(Instant now) {
@@ -52,15 +64,20 @@ Instant ShardLinks::look_for_stalls(bool busy, Instant now) {
       busy = busy || link.allowance.awaited() > 0;
       const bool heard = std::exchange(link.heard_since_look, false);
       if (heard || !link.ready() || link.question || link.allowance.awaited() == 0) continue;
-      // Once a health round for each server, or the questions would add to the queue that they ask about.
-      if (now < link.server->next_question) continue;
-      link.server->next_question = now + health_round_of(settings_);
+      // One at a time for each server. Behind a queue, to which they would add, one in a health round.
+      if (now < link.server->questioned + health_round_of(settings_)) continue;
+      link.server->questioned = now;
       renew(link, now);
     }
   }
   was_busy_ = was_busy_ || busy;
   if (busy && next_look_ == kNever) next_look_ = now + stall_of(settings_) / 2;
   return next_look_;
+}
+
+void ShardLinks::on_question_answered(ServerLinks& server, Instant sent) const {
+  if (sent == server.questioned && server.window.queue() < stall_of(settings_) / kShortQueuesInStall)
+    server.questioned = Instant::min();
 }
 
 std::vector<Trouble> ShardLinks::take_troubles(Instant now) {

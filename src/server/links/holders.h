@@ -73,6 +73,8 @@ class Holders {
   absl::btree_map<PageKey, absl::btree_set<LinkId>> by_extent_;
   absl::btree_map<RevocationId, Revocation> revocations_;
   std::deque<Broadcast> broadcasts_;
+  /// All shards of a drained server revoke at once, and their holders would fill its port. So answers set the
+  /// pace.
   std::array<Unanswered, 2> unanswered_{};
   RangeMap<bool> revoked_ahead_;  ///< Granted to nobody until the drain ends or pauses.
   std::deque<Mapping> news_;      ///< The last few announcements.

@@ -140,7 +140,7 @@ class Partners {
     Instant needed{};
     uint32_t missed_heartbeats = 0;
     uint32_t breaks = 0;         ///< Of the link for writes, since that was last heard.
-    int64_t confirmed = 0;       ///< What that link has brought since the last heartbeat, but for Pongs.
+    int64_t confirmed = 0;       ///< What that link has brought since the last Ping, but for Pongs.
     bool is_named_hung = false;  ///< By its server, since it was last heard itself.
     bool suspected = false;
     bool full = false;
@@ -169,7 +169,7 @@ class Partners {
   [[nodiscard]] bool do_links_rest() const;
   void look_for_hung_shards();
   void hear_through_server(Partner& partner);
-  [[nodiscard]] Beat plan_beat(ShardId shard, Partner& partner) const;
+  [[nodiscard]] Beat plan_beat(ShardId shard, const Partner& partner) const;
   [[nodiscard]] bool claim_question(const Partner& partner) const;
   void on_server_answered(const Partner& partner, const Pong& pong);
   void mend_links(ShardId shard, Partner& partner, Beat& beat);
