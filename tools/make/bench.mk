@@ -1,5 +1,6 @@
 # make bench-tarnby, bench-drain, bench-reads, bench-failover, bench-soak, bench-peers, bench-scale, bench-small,
-# bench-leader, bench-gap, bench-restart, bench-copy, bench-alike, bench-counts, bench-throttled: see docs/internals/benchmarks.md.
+# bench-leader, bench-gap, bench-restart, bench-copy, bench-alike, bench-counts, bench-throttled,
+# bench-ports: see docs/internals/benchmarks.md.
 # BENCH_FLAGS goes to the script, as in: make bench-drain BENCH_FLAGS='--parts uniform hotspot'
 
 BENCH_FLAGS ?=
@@ -11,8 +12,8 @@ BENCH = BUILD=$(BUILD) VALKEY=$(VALKEY) PYTHONDONTWRITEBYTECODE=1 /usr/bin/pytho
 bench-program: configure packages-faults
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool start-ranks one_clock
 
-.PHONY: bench-gap bench-alike bench-throttled
-bench-drain bench-reads bench-failover bench-gap bench-soak bench-scale bench-restart bench-alike bench-throttled: bench-%: bench-program
+.PHONY: bench-gap bench-alike bench-throttled bench-ports
+bench-drain bench-reads bench-failover bench-gap bench-soak bench-scale bench-restart bench-alike bench-throttled bench-ports: bench-%: bench-program
 	$(BENCH) tools/benchmarks/bench_$*.py $(BENCH_FLAGS)
 
 bench-tarnby: bench-program
