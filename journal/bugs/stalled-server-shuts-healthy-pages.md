@@ -1,9 +1,9 @@
-# A stalled server shuts healthy pages behind an agent (open)
+# A stalled server shut its partners' pages at an agent
 
-**Found by** a tester of the clients and connectors, on real processes.
+**Found by** a tester who ran the first cure of [the collapse at the ports](../overload-at-the-ports.md) on real processes, with no directory to fail over.
 
-**How it shows.** No directory leads, and one of six servers stops. One proxied client's writes wait for it. Another's reads of pages with neither replica there got `retry` 44 to 49 times in 10 s. With no agent none failed.
+**Cause.** An attempt takes room in the windows of both its servers, and one that timed out narrowed both. The windows also began at four attempts, which those for the stalled server filled.
 
-**Cause.** An attempt holds a place in the windows of both its servers, and is a slow sample for both when it ends unanswered. Release 0.6.0 has no such windows and fails too, probably since each link's allowance fills likewise.
+**Fix.** A window has no limit until its port has a queue. An attempt that times out while one of its servers has been silent for 550 ms counts only against that one.
 
-**Test.** `make open-bugs BUGS=stalled-server-shuts-healthy-pages`.
+**Tests.** `NarrowWindow.AServerThatHasStalledNarrowsNoWindowOfItsPartners`, `Window.HasNoLimitUntilThereIsAQueue`.
