@@ -128,7 +128,8 @@ def part(name: str, arguments: argparse.Namespace) -> Figures:
         pool.call("region", "create", REGION, "--size", program.pages(arguments, PAGES) * PAGE_BYTES)
         load.fill(pool)
         agents.start_agents(stack, pool, AGENTS, 1, ["--cache", "1MiB"])
-        return {**PARTS[name](Bed(pool, stack)), f"{name}_evictions": pool.status()["evictions"]}
+        figures = {**PARTS[name](Bed(pool, stack)), f"{name}_evictions": pool.status()["evictions"]}
+    return figures
 
 
 if __name__ == "__main__":
