@@ -103,6 +103,32 @@ bool is_beyond_finishing(const Request& write) {
   return write.status == Status::ambiguous || (write.status == Status::in_doubt && !write.resolvable());
 }
 
+/// Whether the pages still hold what these writes stored: `ok`, `ambiguous`, or why they cannot be read.
+pagepool_status check_still_there(pagepool_client* client, std::span<const Request> writes) {
+  constexpr size_t kPagesAtOnce = 256;
+  return guarded([&] {
+    std::vector<std::byte> found(std::min(writes.size(), kPagesAtOnce) * pagepool::kPageSize);
+    for (std::vector<Request> reads; !writes.empty(); writes = writes.subspan(reads.size())) {
+      reads.clear();
+      for (const Request& write : writes.first(std::min(writes.size(), kPagesAtOnce))) {
+        const size_t size =
+            write.operation == pagepool::Operation::write ? pagepool::kPageSize : write.length;
+        const std::span into = std::span(found).subspan(reads.size() * pagepool::kPageSize, size);
+        reads.push_back(Request::read_range({write.region}, write.page, write.offset, into));
+      }
+      if (!client->run_unfinished(reads))
+        throw Error(failure_of(reads).status, client->explain(failure_of(reads)));
+      for (size_t index = 0; index < reads.size(); ++index) {
+        if (std::memcmp(reads[index].into, writes[index].from, reads[index].length) == 0) continue;
+        throw Error(
+            Status::ambiguous,
+            "this call repeats one that failed. That write has landed, and some of its bytes have been "
+            "replaced since. The next call writes them all anew");
+      }
+    }
+  });
+}
+
 /// Without a region it names id 0, which no region has.
 pagepool_request describe(const pagepool_region* region, pagepool_request request) {
   request.region = region != nullptr ? region->id : 0;
@@ -356,8 +382,10 @@ pagepool_status pagepool_write_bytes(pagepool_client* client, const pagepool_reg
     is_repeat = required(client, "client")->unfinished_writes->resume(batch, bytes);
   });
   if (refusal != PAGEPOOL_OK) return refusal;
-  const pagepool_status status = run_unfinished(client, batch);
-  if (status == PAGEPOOL_OK) return status;
+  pagepool_status status = run_unfinished(client, batch);
+  // A repeat may have been meant as a new write, so it succeeds only if that would make no difference.
+  if (status == PAGEPOOL_OK && is_repeat) status = check_still_there(client, batch);
+  if (status == PAGEPOOL_OK || status == PAGEPOOL_AMBIGUOUS) return status;
   if (is_repeat && std::ranges::any_of(batch, is_beyond_finishing)) {
     return fail(
         Status::ambiguous,

@@ -207,7 +207,8 @@ pagepool_status pagepool_run_anew(pagepool_client* client, pagepool_request* req
 /* Each runs a batch for any bytes of the region, and so is atomic only within a page. Whatever the status of
  * a write that fails, some of its pages may have been written. The same call again finishes it, and writes
  * each page once, unless this client has read or written any of those bytes in between: then it is a new
- * write. If the outcome is gone, it gives PAGEPOOL_AMBIGUOUS, and the next call is a new write. */
+ * write. If the outcome is gone, or another client has replaced some of the bytes, it gives
+ * PAGEPOOL_AMBIGUOUS, and the next call is a new write. */
 pagepool_status pagepool_read_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
                                     void* into, size_t length);
 pagepool_status pagepool_write_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,

@@ -9,6 +9,9 @@ since a program that has looked means a new write. If the outcome is gone, the r
 
 **Not chosen.** Resolving doubts inside the call breaks its timeout. A new call that hands out the requests leaves the old one unsafe. Remembering only each thread's last call misses a program that retries several writes in turn.
 
-**Cost.** An identical call that was meant as a new write, with no access in between, skips the pages that landed. Nothing can tell it from a retry. While any write is kept, each C access takes a lock and a look-up.
+**The first fix lost a write.** It returned `ok` for the pages that had landed, and put the risk down as a cost. A tester zeroed a range, had that fail in part, let another client fill it, and zeroed it again: most pages were skipped.
+A repeat now reads the bytes back, and gives `ambiguous` unless they are all there. So `ok` is right whether it was meant as a retry or as a new write.
+
+**Cost.** A repeat reads its range once. While any write is kept, each C access takes a lock and a look-up.
 
 **Test.** `CInterface.AWriteOfBytesThatIsRepeatedLandsOnceUnlessItsClientHasLooked`.

@@ -65,11 +65,28 @@ TEST_F(CInterface, AWriteOfBytesThatIsRepeatedLandsOnceUnlessItsClientHasLooked)
     EXPECT_EQ(pagepool_write_bytes(other, &same, offset, "22", 2), PAGEPOOL_OK);
     EXPECT_EQ(pagepool_read_bytes(client, &region, offset - (looks ? 0 : 1), found.data(), 1), PAGEPOOL_OK);
     EXPECT_EQ(pagepool_grow(client, &region, region.pages + 1), PAGEPOOL_OK);
-    EXPECT_EQ(pagepool_write_bytes(client, &region, offset, std::string("1111").data(), 4), PAGEPOOL_OK);
+    EXPECT_EQ(pagepool_write_bytes(client, &region, offset, std::string("1111").data(), 4),
+              looks ? PAGEPOOL_OK : PAGEPOOL_AMBIGUOUS);
     EXPECT_EQ(pagepool_read_bytes(client, &region, offset, found.data(), 4), PAGEPOOL_OK);
     EXPECT_STREQ(found.data(), looks ? "1111" : "2211");
+    EXPECT_EQ(pagepool_write_bytes(client, &region, offset, "1111", 4), PAGEPOOL_OK);
+    EXPECT_EQ(pagepool_read_bytes(client, &region, offset, found.data(), 4), PAGEPOOL_OK);
+    EXPECT_STREQ(found.data(), "1111");
   }
   pagepool_close(other);
+}
+
+TEST_F(CInterface, AWriteOfBytesThatNobodyHasReplacedIsFinishedByItsRepeat) {
+  const std::vector bytes(300 * PAGEPOOL_PAGE_SIZE, 'x');
+  EXPECT_EQ(pagepool_write_bytes(client, &region, 5, bytes.data(), bytes.size()), PAGEPOOL_OUT_OF_RANGE);
+  ASSERT_EQ(pagepool_grow(client, &region, 301), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_write_bytes(client, &region, 5, bytes.data(), bytes.size()), PAGEPOOL_OK);
+  Page page{};
+  for (const uint64_t number : {0, 7, 300}) {
+    pagepool_request read = pagepool_read_request(&region, number, page.data());
+    ASSERT_EQ(pagepool_run(client, &read), PAGEPOOL_OK);
+    EXPECT_EQ(read.version, 1) << number;
+  }
 }
 
 TEST_F(CInterface, ABatchGivesEachRequestItsOwnResult) {
