@@ -45,4 +45,6 @@ A request must wait if *any* older failure of its page has been in use since. A 
 
 - `submit` of a failed write behind a new write to the same bytes gives `ambiguous`, where it sent the failure first.
 - A write in doubt can cost an older failure that is run alone one more try.
+- New work costs the same, as far as a busy machine shows. Client CPU for each addition from Python, in three alternating runs, before and after: 18 to 32 µs and 19 to 23 µs alone,
+  0.71 to 0.74 µs and 0.67 to 0.85 µs in batches of 1,000, and 0.72 to 0.76 µs and 0.77 to 0.97 µs in a batch of a million. Reruns, C and C++ were not timed.
 - Permits lie in trees, so that no table of millions is rehashed under the lock.
