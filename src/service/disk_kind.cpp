@@ -50,8 +50,9 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
 Mount mount_of(const fs::path& path) {
   Mount found;
   struct stat own {};
+  struct statfs system {};
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/thread-self/mounts", "re"), endmntent);
-  if (!table || stat(path.c_str(), &own) != 0) return found;
+  if (!table || stat(path.c_str(), &own) != 0 || statfs(path.c_str(), &system) != 0) return found;
   std::error_code absent;
   const std::string inside = canonical(path, absent) / "";
   std::vector<char> line(1U << 16U);
@@ -60,9 +61,9 @@ Mount mount_of(const fs::path& path) {
     if (!inside.starts_with((fs::path(entry.mnt_dir) / "").string())) continue;
     struct stat top {};
     // Each subvolume of a btrfs has a device number of its own.
-    if (stat(entry.mnt_dir, &top) != 0 ||
-        (top.st_dev != own.st_dev && entry.mnt_type != std::string_view("btrfs")))
-      continue;
+    const bool may_hold_it =
+        system.f_type == BTRFS_SUPER_MAGIC && entry.mnt_type == std::string_view("btrfs");
+    if (stat(entry.mnt_dir, &top) != 0 || (top.st_dev != own.st_dev && !may_hold_it)) continue;
     found = {entry.mnt_type, entry.mnt_fsname,
              hasmntopt(&entry, "volatile") != nullptr || hasmntopt(&entry, "fsync=volatile") != nullptr,
              hasmntopt(&entry, "nobarrier") != nullptr || hasmntopt(&entry, "barrier=0") != nullptr};

@@ -51,8 +51,9 @@ TextRow stop_lines(const json& stop) {
   TextRow lines{
       stop.contains("parking")
           ? "STOPPING: keep the power on. Run 'pagepool declare-dead' for a server that is gone for good."
-          : "STOPPED: the pool goes on when every server has started again, or after 'pagepool stop "
-            "--cancel'."};
+          : "STOPPED: the pool goes on when all servers have been off together and have started again, or "
+            "after "
+            "'pagepool stop --cancel'."};
   for (const auto& [step, text] :
        {std::pair("parking", "Still parking"), std::pair("parked", "Parked"),
         std::pair("unparked", "Started again"), std::pair("emptied", "Started again WITHOUT their memory"),
