@@ -1,5 +1,6 @@
 #include "cli/directory_survey.h"
 
+#include <charconv>
 #include <set>
 
 #include "cli/directory_check.h"
@@ -40,8 +41,21 @@ json describe_stranger(const Config& config, const json& member) {
   return describe(member.at("name"), nullptr, {}, votes);
 }
 
-/// `in_memory` gets the members whose data may not outlast a power cut.
-json list_directories(const Config& config, const std::string& own_name, std::set<std::string>& in_memory) {
+/// What etcd's members say of themselves among their addresses.
+struct MemberFacts {
+  void take(const std::string& name, const json& member) {
+    uint32_t& level = levels[name];
+    for (const std::string& url : member.value("clientURLs", std::vector<std::string>())) {
+      if (url == kInMemoryUrl) in_memory.insert(name);
+      if (url.starts_with(kLevelUrl)) std::from_chars(&url[kLevelUrl.size()], url.data() + url.size(), level);
+    }
+  }
+
+  std::set<std::string> in_memory;
+  std::map<std::string, uint32_t> levels;  ///< Zero for release 0.6.0, and while it rejoins.
+};
+
+json list_directories(const Config& config, const std::string& own_name, MemberFacts& facts) {
   std::vector<std::pair<std::future<DirectoryProbe>, std::future<json>>> answers;
   answers.reserve(config.directories.size());
   for (const DirectoryEntry& entry : config.directories) {
@@ -60,8 +74,7 @@ json list_directories(const Config& config, const std::string& own_name, std::se
     for (const json& member : known) {
       // A founder has no name until it has started.
       const std::string name = member.value("name", "");
-      if (std::ranges::count(member.value("clientURLs", std::vector<std::string>()), kInMemoryUrl) > 0)
-        in_memory.insert(name);
+      if (!name.empty()) facts.take(name, member);
       if (!name.empty() && !member.value("isLearner", false) &&
           std::ranges::count(config.directories, name, &DirectoryEntry::name) == 0)
         strangers[name] = member;
@@ -89,8 +102,8 @@ std::shared_future<DirectorySurvey::Result> DirectorySurvey::current() {
 
 DirectorySurvey::Result DirectorySurvey::survey() const {
   const Instant began = clock_now();
-  std::set<std::string> in_memory;
-  const json listed = list_directories(config_(), own_name_, in_memory);
+  MemberFacts facts;
+  const json listed = list_directories(config_(), own_name_, facts);
   const auto count = [&](const char* field) -> size_t {
     return std::count_if(listed.begin(), listed.end(),
                          [&](const json& row) -> bool { return row.at(field); });
@@ -99,7 +112,10 @@ DirectorySurvey::Result DirectorySurvey::survey() const {
   const size_t all = listed.size();
   const bool at_risk =
       count("runs") < std::min<size_t>(2, all) || count("etcd_in_quorum") < std::min(all / 2 + 2, all);
-  return {{{"directories", listed}, {"directories_at_risk", at_risk}, {"etcd_in_memory", in_memory}},
+  return {{{"directories", listed},
+           {"directories_at_risk", at_risk},
+           {"etcd_in_memory", facts.in_memory},
+           {"etcd_levels", facts.levels}},
           began,
           clock_now()};
 }

@@ -30,6 +30,15 @@ def change_directories(trial: Trial, build: Path) -> None:
         trial.settle()
 
 
+def change_etcd_members(trial: Trial, build: Path) -> None:
+    for name in DIRECTORIES:
+        member = trial.pool[f"etcd-{name}"]
+        starts = member.log_path.read_text().count("starting etcd")
+        restart_from(member, build)
+        wait_for("its return", lambda: member.log_path.read_text().count("starting etcd") > starts)
+        trial.settle()
+
+
 def raise_level(trial: Trial) -> None:
     before = trial.pool.status()["format"]
     require(before["level"] < before["newest"], f"the pool already has the newest level: {before}")
@@ -109,6 +118,8 @@ def with_its_memory(trial: Trial, new: Path) -> None:
         require((pool[name].proc / "exe").resolve() == new / "pagepool", f"{name} runs the old program")
     trial.load("h4")
     trial.stop(old_programs)
+    require(pool.attempt("upgrade") is None, "the level was raised above that of etcd's members")
+    change_etcd_members(trial, new)
     raise_level(trial)
     require(pool.command("settings")["settings"].items() >= settings.items(), "a setting has changed")
     trial.finish()
@@ -144,5 +155,6 @@ def through_faults(trial: Trial, new: Path) -> None:
         restart_from(pool[name], new)
         trial.settle()
     trial.stop(old_programs)
+    change_etcd_members(trial, new)
     raise_level(trial)
     trial.finish()

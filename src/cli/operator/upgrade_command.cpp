@@ -3,6 +3,7 @@
 
 #include "cli/admin_client.h"
 #include "cli/commands.h"
+#include "cli/directory_check.h"
 
 namespace pagepool {
 namespace {
@@ -25,12 +26,30 @@ void require_directories_at(uint32_t level, const Config& config) {
   }
 }
 
+/// One that is too old refuses the leader's database, and so never catches up from far behind.
+void require_etcd_members_at(uint32_t level, AdminClient& admin) {
+  const auto obstacle_in = [&](const nlohmann::json& survey) -> std::string {
+    const auto levels = survey.at("etcd_levels").get<std::map<std::string, uint32_t>>();
+    for (const auto& [name, own] : levels) {
+      if (own < level)
+        return fmt::format("too old for format level {}: the etcd member of {}. Restart it", level, name);
+    }
+    return levels.empty() ? "no etcd member says which format level it has" : "";
+  };
+  const std::string obstacle = obstacle_in(
+      fresh_survey(admin, clock_now(), [&](const auto& survey) { return obstacle_in(survey).empty(); }));
+  if (!obstacle.empty()) throw std::runtime_error(obstacle);
+}
+
 Exit upgrade(const Invocation& call, bool abandons) {
   const Config config = call.config();
   AdminClient admin(config);
   const uint32_t level = admin.status().at("format").at("level");
   if (level < kLevels.oldest) throw std::runtime_error(why_not_at(level, kLevels));
-  if (level < kLevels.newest) require_directories_at(kLevels.newest, config);
+  if (level < kLevels.newest) {
+    require_directories_at(kLevels.newest, config);
+    require_etcd_members_at(kLevels.newest, admin);
+  }
   nlohmann::json request{{"command", "upgrade"}, {"level", kLevels.newest}};
   if (abandons) request["abandon_timed_out"] = true;
   const nlohmann::json reply = admin.call(request);

@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "pagepool/pagepool.hpp"
+#include "protocol/levels.h"
 #include "runtime/descriptors.h"
 #include "runtime/system.h"
 #include "runtime/units.h"
@@ -163,8 +164,9 @@ void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const A
   const Descriptor disk = open_file(data, O_RDONLY | O_DIRECTORY);
   if (fcntl(disk.get(), F_SETFD, 0) != 0) throw_errno("cannot run etcd");
   arguments.push_back(fmt::format("--data-dir=/proc/self/fd/{}", disk.get()));
-  if (may_lie_in_memory(data.parent_path()))
-    arguments.push_back(fmt::format("--advertise-client-urls={},{}", url_of(own.etcd_client), kInMemoryUrl));
+  arguments.push_back(
+      fmt::format("--advertise-client-urls={},{}{}", url_of(own.etcd_client), kLevelUrl, kLevels.newest));
+  if (may_lie_in_memory(data.parent_path())) arguments.back() += fmt::format(",{}", kInMemoryUrl);
   Arguments environment = clean_environment();
   const std::filesystem::path sockets = MemberFolders(own.etcd_data).sockets;
   EtcdFront front(certificate_of(own, cluster.secret), sockets, begin_check_of_database);

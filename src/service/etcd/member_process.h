@@ -12,9 +12,11 @@
 
 namespace pagepool {
 
-/// A member whose data may not outlast a power cut adds this to its client addresses. etcd publishes those to
-/// all members at each start, before it serves.
+// A member adds these to its client addresses, which etcd publishes to all members at each start.
+/// Its data may not outlast a power cut.
 inline constexpr const char* kInMemoryUrl = "unix://in-memory:0";
+/// The newest format level of its front, which loads each table that it is sent, stands for the port.
+inline constexpr std::string_view kLevelUrl = "unix://level:";
 
 [[nodiscard]] std::string url_of(const Address& address);
 
