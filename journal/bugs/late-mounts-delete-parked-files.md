@@ -10,6 +10,9 @@
 
 **Tests.** `ParkedPool.KeepsFilesThatAreMountedLateFromAPoolThatHasBegunEmpty`, `ParkedMemory.IsOutlivedOnlyByLaterIdsOfItsOwnPool`, `Absences.AStopIsRefusedWhileAServerKeepsAFileOfAnotherHistory`.
 
-**Cost.** One field in `Keeping`. After a pool is discarded, a file that its server finds must be removed by hand.
+**The first fix was not enough.** A tester restored etcd from an old copy. That pool had the same life, soon gave later ids, and the files were deleted. So a file that appears after its server's start is now always kept:
+only pages that are shown to the pool can halt it. `ParkedPool.KeepsAFileThatIsMountedAfterItsServerHasStarted` shows that.
 
-**What remains.** A pool whose etcd was restored from an old copy can reach later ids than the file's, and then deletes a file that is mounted late. That needs no server to have brought its memory, since that halts the directory.
+**Cost.** One field in `Keeping`. A file that was mounted late, or is of a discarded pool, must be removed by hand.
+
+**What remains.** If such a server is then restarted with its new memory, in spite of the failing check, it goes by the ids alone. That needs no server to have brought its memory, since that halts the directory.

@@ -83,15 +83,15 @@ bool is_outdone(const Parking& parking, std::span<const ShardStats> shards) {
   return parked.stop != 0 || parked.is_unparked;
 }
 
-OldParkedFile::OldParkedFile(const Parking& parking, const Endpoint::Log& log, bool is_as_in_memory)
-    : parking_(parking), log_(log), offered_(is_as_in_memory ? parking.file_identity() : FileIdentity()) {}
-
 void OldParkedFile::review(std::span<const ShardStats> shards) try {
   const FileIdentity file = parking_.file_identity();
   if (!is_admitted(shards) || reviewed_ == file) return;
   const bool is_first = !std::exchange(reviewed_, file);
   const auto vintages = parking_.vintages();
-  is_foreign_ = vintages && (vintages->empty() ? file != offered_ : !have_outlived(shards, *vintages));
+  // A pool with an old table soon has later ids too, and only pages that are shown to it make it halt.
+  const bool is_known = std::get<0>(file) == std::get<0>(known_) && std::get<1>(file) == std::get<1>(known_);
+  is_foreign_ =
+      vintages && !(is_known && (vintages->empty() ? is_as_in_memory_ : have_outlived(shards, *vintages)));
   if (is_foreign_) {
     log_(fmt::format("keeps {}, which may have pages that this pool has never known",
                      parking_.path().string()));

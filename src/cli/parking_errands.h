@@ -15,7 +15,9 @@ namespace pagepool {
 /// also be mounted later.
 class OldParkedFile {
  public:
-  OldParkedFile(const Parking& parking, const Endpoint::Log& log, bool is_as_in_memory);
+  /// `known` is the file that the server has written, read, or compared with its memory.
+  OldParkedFile(const Parking& parking, const Endpoint::Log& log, FileIdentity known, bool is_as_in_memory)
+      : parking_(parking), log_(log), known_(std::move(known)), is_as_in_memory_(is_as_in_memory) {}
 
   void review(std::span<const ShardStats> shards);
   /// There is one that must stay.
@@ -24,7 +26,8 @@ class OldParkedFile {
  private:
   const Parking& parking_;
   const Endpoint::Log& log_;
-  FileIdentity offered_;  ///< Of the file whose pages the shards have shown to the pool.
+  FileIdentity known_;
+  bool is_as_in_memory_;
   std::optional<FileIdentity> reviewed_;
   bool is_foreign_ = false;
 };

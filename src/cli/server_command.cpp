@@ -106,8 +106,8 @@ class Chores {
   static constexpr Duration kInterval = 250ms;
 
   Chores(const ServerProcess& server, MemoryFolder& memory, const Parking& parking, const Endpoint::Log& log,
-         bool is_on_disk)
-      : server_(server), memory_(memory), parking_(parking), log_(log), old_file_(parking, log, is_on_disk) {}
+         OldParkedFile old_file)
+      : server_(server), memory_(memory), parking_(parking), log_(log), old_file_(std::move(old_file)) {}
 
   void run_if_due() {
     if (clock_now() >= due_) run();
@@ -302,6 +302,7 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   check_address_space({options.memory.bytes, profile.shards}, memory.held_bytes());
   const Parking parking(options.park_dir, folder, memory);
   if (has_moved) parking.unmarker()();  // Its mark speaks of the other port's file.
+  FileIdentity known_file = parking.file_identity();
   const bool has_read_back = parking.is_due_back();
   if (has_read_back) unpark(parking, log);
   std::optional<ServerProcess> running;
@@ -323,9 +324,10 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
       // A shard may have been admitted meanwhile.
       if (const auto shards = end_shards(running); is_outdone(parking, shards))
         read_again(parking, shards, log);
+      if (parking.state().is_unparked) known_file = parking.file_identity();
       continue;
     }
-    Chores chores(server, memory, parking, log, is_on_disk);
+    Chores chores(server, memory, parking, log, {parking, log, known_file, is_on_disk});
     Stop stop(config, server, profile.server, signals, chores, log, is_on_disk);
     const Evicted told = attend(server, stop, chores);
     const bool may_be_the_last = !parked.is_unparked && !every_shard(server, distrusts_nothing);
@@ -344,6 +346,7 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     http.reset();
     const Bookmark seen = seen_by(server);
     park(parking, end_shards(running), told.stop, config, seen, log);
+    if (parking.state().stop != 0) known_file = parking.file_identity();
   }
 }
 

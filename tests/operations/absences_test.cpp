@@ -177,6 +177,19 @@ TEST_F(ParkedPool, KeepsFilesThatAreMountedLateFromAPoolThatHasBegunEmpty) {
   EXPECT_TRUE(eventually([&] { return !exists(file_of("s0")); }));
 }
 
+// It cannot tell this pool from one whose table is old.
+TEST_F(ParkedPool, KeepsAFileThatIsMountedAfterItsServerHasStarted) {
+  fill();
+  stop_and_switch_off();
+  rename(file_of("s0"), file_of("s0").concat(".away"));
+  start_and_read();
+  rename(file_of("s0").concat(".away"), file_of("s0"));
+  const auto keepers = [&] { return pool.status()["servers_with_foreign_files"]; };
+  ASSERT_TRUE(eventually([&] { return !keepers().empty() || !exists(file_of("s0")); }));
+  ASSERT_TRUE(remove(file_of("s0")));
+  EXPECT_TRUE(eventually([&] { return keepers().empty(); }));
+}
+
 TEST_F(ParkedPool, IsNotStoppedWhileItsTableLiesInMemory) {
   const TemporaryFolder tmpfs{"/dev/shm"};
   const std::filesystem::path table = pool.dir() / "etcd0";
