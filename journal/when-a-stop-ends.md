@@ -23,3 +23,6 @@ The simulator refuted its first two forms.
 If all servers lose their memory at once, each finds just what it would after the cut: a new boot, no memory, its file, and no parked server. The directories may have run throughout in either case, on a battery.
 No rule can go on by itself in one and wait in the other. So an operator who reboots every machine must run `stop` again.
 Reboots that follow each other within `takeover`, in which no parked server calls, look the same.
+
+A tester found one more by reading, which can be fixed. Once every machine has been rebooted in turn, each server counts as parked only by its process's id. To restart them all at once then ends the stop.
+The leader could send such a server the stop's errand again, and the server mark its memory without writing the file anew.
