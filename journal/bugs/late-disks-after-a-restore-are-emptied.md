@@ -7,3 +7,5 @@
 **Cause.** `have_outlived` compares the pool's life and the shards' ids, and not the history.
 
 **Test.** `make open-bugs BUGS=late-disks-after-a-restore-are-emptied`.
+
+A file that appears after its server has started is [now kept](late-mounts-delete-parked-files.md), and fails the check. The loss takes a restart of those servers as well.

@@ -13,6 +13,6 @@
 **The first fix was not enough.** A tester restored etcd from an old copy. That pool had the same life, soon gave later ids, and the files were deleted. So a file that appears after its server's start is now always kept:
 only pages that are shown to the pool can halt it. `ParkedPool.KeepsAFileThatIsMountedAfterItsServerHasStarted` shows that.
 
-**Cost.** One field in `Keeping`. A file that was mounted late, or is of a discarded pool, must be removed by hand.
+**Cost.** One field in `Keeping`. A file that was mounted late, or is of a discarded pool, must be removed by hand, even in a sound pool. `stop` is refused until then.
 
 **What remains.** If such a server is then restarted with its new memory, in spite of the failing check, it goes by the ids alone. That needs no server to have brought its memory, since that halts the directory.

@@ -1,6 +1,6 @@
 """After a stop, etcd goes back to a copy, and the servers start before their disks are mounted.
 
-With --control etcd does not go back.
+They are then restarted. With --control etcd does not go back.
 """
 
 import time
@@ -28,6 +28,10 @@ p.start_again("d0", *NAMES)
 need("leader", lambda: p.terms() > 1)
 time.sleep(3)
 away.rename(disk)
+for name in NAMES:  # Their memory stays.
+    p.processes[name].kill()
+    p.processes[name].wait()
+p.start_again(*NAMES)
 are_gone = within(5, lambda: not any(disk.glob("*.parked")))
 regions = p.status()["regions"]
 verdict(are_gone and not regions, f"the pool has {regions} regions, and the files are gone: {are_gone}")
