@@ -4,7 +4,7 @@
 
 ## What the check asks
 
-A process with two keys may be before its rotation's last step or after its first, and its keys alone do not say which. So the check does not ask who is behind. It asks whether **everybody accepts the same keys**, the command's own file included.
+A process with two keys may be before its rotation's last step or after its first, and its keys alone do not say which. So the check does not ask who is behind. It asks whether **everybody accepts the same keys, and uses the same one**, the command's own file included.
 That needs no state, and works at level 6. The price is that the check fails in the middle of each step, which is also what tells the operator when to take the next.
 
 | Who | How it is asked |

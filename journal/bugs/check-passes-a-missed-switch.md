@@ -1,9 +1,11 @@
-# The check passes a missed switch of keys (open)
+# The check passed although a directory had missed `keys switch`
 
-**Found by** a tester of the fix to that check, on real processes.
+**Found by** the tester of the fixes to the operator's checks. It was a hole in [the fix before it](../withdrawn-keys.md).
 
-**How it shows.** After `keys switch` the check passes at once, with nothing handed out. If one directory machine misses that step, `keys finish` passes too, and the first etcd member that restarts with the last files can wait for good. The case stops at the check.
+**How it showed.** The check and `keys finish` passed, and the first etcd member that was restarted with the last files could not load the table from the one that was behind.
 
-**Cause.** The check and `finish` compare the sets of accepted keys, which `switch` leaves alone, and not the key in use. etcd presents the certificate of the key in use.
+**Cause.** Keys were compared as sets, which `switch` leaves alone. But etcd presents the certificate of the key in use.
 
-**Test.** `make open-bugs BUGS=check-passes-a-missed-switch`.
+**Fix.** They are compared in order, so the key in use counts.
+
+**Test.** `Keys.WhoeverStillAcceptsAWithdrawnOneIsNamedAndDoesNotLead`.

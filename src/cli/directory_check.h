@@ -7,7 +7,7 @@ namespace pagepool {
 
 struct DirectoryProbe {
   bool runs = false;
-  bool has_other_keys = false;  ///< For some role of the caller's, it accepts more keys, or fewer.
+  bool has_other_keys = false;  ///< For some role of the caller's, it accepts or uses other keys.
 };
 
 /// A standby answers no command, but its handshakes show this.

@@ -92,9 +92,24 @@ TEST(Keys, WhoeverStillAcceptsAWithdrawnOneIsNamedAndDoesNotLead) {
   start_agent();
   ASSERT_EQ(keys({"add", "--key", "host"}).code, 0);
   EXPECT_TRUE(check_comes_to_name(pool, {"file"}));
+  reload(pool, {"s0"});
+  restart_directory(pool, "d2");
   ASSERT_EQ(keys({"switch"}).code, 0);
-  reload(pool, {"s0", "s1"});
-  for (const char* name : {"d0", "d1", "d2"}) restart_directory(pool, name);
+  pool.signal("d2", SIGSTOP);
+  reload(pool, {"s1"});
+  for (const char* name : {"d0", "d1"}) restart_directory(pool, name);
+  ASSERT_TRUE(eventually([&] { return pool.run({"status", "--json"}).code == 0; }));
+  pool.signal("d2", SIGCONT);
+  // Those that have missed only the switch accept the same keys as the others, but use the old one.
+  EXPECT_TRUE(eventually([&] {
+    const auto status = nlohmann::json::parse(pool.run({"status", "--check", "--json"}).out);
+    const bool stale_one_leads = status.value("leader", "") == "d2";
+    return status.value("servers_with_old_keys", Words{}) == Words{stale_one_leads ? "s1" : "s0"} &&
+           status.value("directories_with_old_keys", Words{}) ==
+               (stale_one_leads ? Words{"d0", "d1"} : Words{"d2"});
+  }));
+  reload(pool, {"s0"});
+  restart_directory(pool, "d2");
   ASSERT_TRUE(check_comes_to_name(pool, {"agent"}));
   EXPECT_THAT(keys({"finish"}), FailsWith(1, ":agent:"));
   start_agent();

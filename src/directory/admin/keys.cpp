@@ -55,7 +55,7 @@ Json Admin::keys(const Fields& fields) const {
 
 Json Admin::servers_with_old_keys() const {
   const Prints own = all_prints(term_.outbox);
-  const auto are_ours = [&](const Prints& held) { return std::ranges::is_permutation(held, own); };
+  const auto are_ours = [&](const Prints& held) { return held == own; };
   Json names = Json::array();
   for (const auto& [id, server] : term_.table.servers()) {
     if (is_unsuited(server, term_.watch, are_ours)) names.push_back(server.name());
@@ -65,7 +65,7 @@ Json Admin::servers_with_old_keys() const {
 
 Json Admin::agents_with_old_keys() const {
   const Prints own = term_.outbox.key_prints(Role::kClient);
-  return agents_.unsuited([&](const Prints& held) { return std::ranges::is_permutation(held, own); });
+  return agents_.unsuited([&](const Prints& held) { return held == own; });
 }
 
 }  // namespace pagepool::directory

@@ -99,7 +99,8 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
     const auto spare = key_proved_by(challenge.spare_proof, "listener");
     const auto& key = first ? first : spare;
     const bool has_spare = std::bit_cast<Key>(challenge.spare_proof) != Key{};
-    const bool has_same_keys = first && (credentials_.spare_key(role_) ? spare.has_value() : !has_spare);
+    const bool has_same_keys =
+        first == credentials_.key(role_) && (credentials_.spare_key(role_) ? spare.has_value() : !has_spare);
     step = key ? Step{Outcome::kProved, framed(credentials_.pool, Response{proof(*key, "dialler")}),
                       fingerprint(*key), has_same_keys}
                : Step{Outcome::kDenied, denial()};
