@@ -100,6 +100,10 @@ TEST_F(Vouching, NorDoesARegionOnANewServer) {
   create("later", 1U << 16U);
   ASSERT_GT(server("s4").usage.copies, 0);
   EXPECT_EQ(evictions_after_a_while(), 0);
+  kill_leader();
+  EXPECT_EQ(evictions_after_a_while(), 0);
+  start_cold();
+  EXPECT_EQ(evictions_after_a_while(), 0);
 }
 
 // With it, those two were the half that could evict the other three.

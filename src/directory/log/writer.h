@@ -28,7 +28,7 @@ class LogWriter {
   /// For Mark::vouched.
   void on_vouched(uint64_t index) { vouched_ = std::max(vouched_, index); }
   /// For Head::is_unvouched.
-  void set_vouched(bool is_vouched) { head_.is_unvouched = !is_vouched && level_ >= kLevel7; }
+  void set_vouched(bool is_vouched);
   /// The pool's format level rises with the commit that completes what has been recorded so far.
   void raise_level(uint32_t level);
   [[nodiscard]] uint32_t level() const { return level_; }

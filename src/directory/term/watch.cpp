@@ -28,6 +28,10 @@ Watch::Watch(const Table& table, const Settings& settings, Instant now, bool is_
   note_holders(table);
 }
 
+void Watch::discount_after(ServerId last) {
+  holders_.erase(std::ranges::upper_bound(holders_, last), holders_.end());
+}
+
 void Watch::note_holders(const Table& table) {
   holders_.clear();
   for (const auto& [id, server] : table.servers()) {

@@ -116,6 +116,8 @@ class Watch {
   [[nodiscard]] bool is_vouched(const Table& table) const;
   /// While that holds. Only the servers that have pages now will count towards it.
   void note_holders(const Table& table);
+  /// Nor will those with later ids, until then.
+  void discount_after(ServerId last);
   /// The member that has vouched for the least, or null if there is none.
   [[nodiscard]] const Contact* last_to_vouch() const;
   [[nodiscard]] bool is_probed(const ServerEntry& server) const;
