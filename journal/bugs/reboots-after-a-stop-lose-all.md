@@ -6,4 +6,6 @@
 
 **Cause.** [Nothing tells that from the cut](../when-a-stop-ends.md#what-remains), after which the pool is to resume by itself.
 
+**A second way,** which a tester of the fix showed on real processes: the machines are rebooted in turn, and then all servers' units are restarted together. A server that has read its file back counts as parked only by its process id, and frees its memory on SIGTERM. The case shows the first way.
+
 **Test.** `make open-bugs BUGS=reboots-after-a-stop-lose-all`.
