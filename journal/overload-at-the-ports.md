@@ -59,7 +59,16 @@ for 20 ms 72 to 809, and for 50 ms 72 to 240 in three. The drain took as long wi
 
 ## Figures
 
-To follow.
+Single runs of the reviewer's scripts, on seven cores of a busy machine. The first two columns are the reviewer's, from ten quieter cores. No answer was wrong.
+
+| Case | 0.6.0 | The seven patches | Now |
+|---|---|---|---|
+| A drain at 1,000 a second | 99% fail | None fail. p99 93 to 156 ms | 0.0% fail, and p99 is 220.4 ms. It takes 2.1 s, and 0 are evicted |
+| Two slow ports, at 2,000 | 96% fail, 18 healthy evictions | None fail. p99 2.2 ms | None fail. p99 5.8 ms, and no eviction |
+| Their healthy pages at 6,000, and all pages 5 s later | | | None fail. p99 72 and 2.2 ms |
+| Served of a surge of 16,000 | 18 a second, for good | 11,150 | 9,994, and it recovers. That was the review's first version on ten cores, and was not run again |
+
+`make bench-ports` has run only its drain, with four agents and a quarter of the pages. With 64 agents its loads had not opened after 90 s on three busy cores, since each first looks at every page.
 
 ## What it costs
 

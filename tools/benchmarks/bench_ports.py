@@ -50,8 +50,7 @@ class Bed:
             with agents.on_machine(name):
                 loads.append(self.stack.enter_context(load.launched(self.pool, options)))
             loads[-1].pass_gate()
-        for each in loads:
-            each.await_line("opened")
+            loads[-1].await_line("opened")  # In turn, since each first looks at every page.
         return loads
 
     def limit_ports(self, slow: int = 0) -> None:
