@@ -39,3 +39,8 @@ the refusal of an upgrade beside an old etcd member, or the shorter walk of a re
 | A table that 0.5.0 sealed | Yes, and [done](bugs/sealed-table-of-0.5.0-passes-for-whole.md) |
 | A position that is read and ignored | Only with a further argument to each call |
 | Other data under one input's name, padded keys behind `void*`, `put` of a cut raw file | No |
+
+## The simulator's seeds
+
+The changes to safety rules were to have 300,000 seeds each, and **have not had them yet.** When this was written, some 99,000 had run on 3d0a17fa, 0d4a862a and 9c7d9bf8, beside CI's 20,000 on the first.
+None showed a loss or a wrong answer. Two showed a turn that was [too](bugs/revocations-walk-every-neighbour.md) [long](bugs/return-handles-every-record-of-a-hot-page.md), one of them among the seeds of `sim_pairs`, and one of CI's an ailing server that kept its pages.

@@ -40,6 +40,22 @@ TEST_F(WriteRecordsTest, RetriesOnAHotTableLookAtEachRecordOnce) {
   EXPECT_LE(records.searched(), kPages * kClients);
 }
 
+TEST_F(WriteRecordsTest, ThinningLeavesEachClientsLatestOfAPageAndGoesInSlices) {
+  constexpr uint64_t kWrites = 1000;
+  for (uint64_t write = 1; write <= kWrites; ++write) {
+    keep({5, ClientId{1}, write});
+    keep({5, ClientId{2}, kWrites + 1 - write});
+  }
+  keep({6, ClientId{1}, 7});
+  ASSERT_TRUE(records.sweep([](const WriteRecord& /*record*/) { return false; })) << "it is left half swept";
+  for (size_t before = records.size(); records.thin_out({5, 6}); before = records.size())
+    ASSERT_LE(before - records.size(), kItemsInSlice);
+  EXPECT_LE(records.size(), 4 * kItemsInSlice);
+  EXPECT_EQ(sequence_from(records, 5, 1, 1), kWrites);
+  EXPECT_EQ(sequence_from(records, 5, 2, 1), kWrites);
+  EXPECT_EQ(sequence_from(records, 6, 1, 1), 7);
+}
+
 TEST_F(WriteRecordsTest, TheLatestIsFoundInWhateverOrderTheyCameAndWent) {
   keep({1, ClientId{1}, 3});
   keep({2, ClientId{1}, 7});

@@ -163,6 +163,11 @@ std::optional<std::shared_ptr<const Copies>> RetainedCopies::draft(ShardId shard
   return nullptr;
 }
 
+bool RetainedCopies::thin_out(Range range) {
+  return std::ranges::any_of(retained_,
+                             [&](auto& each) { return each.second.copies->records.thin_out(range); });
+}
+
 void RetainedCopies::reuse(Range range, const Placement& run, bool is_primary,
                            std::span<const PageVersion> wanted, Copies& own, bool are_stored) {
   const Lineage& lineage = run.lineage;

@@ -64,6 +64,8 @@ class RetainedCopies {
   [[nodiscard]] std::vector<StoredPage> find(PageKey key) const;
   /// Whether the page or an unfinished write to it is here.
   [[nodiscard]] bool has_trace_of(PageKey key) const;
+  /// As WriteRecords::thin_out(). A page's records go with it in one change, so this comes before reuse().
+  [[nodiscard]] bool thin_out(Range range);
   /// The start of `range` whose records one turn may reuse.
   [[nodiscard]] Range prefix(Range range) const {
     for (const auto& [shard, retained] : retained_) range = retained.copies->records.prefix(range);
