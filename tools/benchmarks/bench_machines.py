@@ -190,11 +190,10 @@ def fill(here: Station, given: Namespace) -> None:
 
 
 def guests(here: Station, given: Namespace) -> None:
-    """Behind each agent, each generator makes --rate accesses a second. With 0 it is a closed loop."""
+    """Behind each agent, each generator makes --rate Zipf accesses a second. With 0 it is a closed loop."""
     options: load.Options = {
         "fill": False, "filled": True, "hosts": given.guests, "rate": given.rate or False,
-        "distribution": "hotspot", "hot_accesses": crowd.HOT_ACCESSES, "hot_pages": 1 / given.pages,
-        "duration": f"{given.seconds}s"}
+        "distribution": "zipf", "duration": f"{given.seconds}s"}
     record_load(here, "load", given.label, run_behind_agents(here, given, options))
 
 
@@ -212,6 +211,7 @@ def peak(here: Station, given: Namespace) -> None:
         pace = {"rate": given.rate} if given.rate and reads else {"depth": given.depth}
         options: load.Options = {"hosts": 1, "threads": 1, "pin": False, "reads": reads, **pace,
                                  "seed": given.index, "slice": "1s", "duration": f"{given.seconds}s"}
+        await_multiple(given.every)
         with load.launched(target, options) as running:
             result = running.finish()
     record_load(here, "peak", f"{given.store} of {len(hosts)} at {given.rate or given.depth}", [result])
@@ -345,7 +345,7 @@ STEPS: dict[Callable[[Station, Namespace], None], dict[str, Any]] = {
     fault: {"what": str, "options": "", "seconds": 120},
     floor: {"servers": str, "index": int, "listen": "0.0.0.0", "seconds": 30},
     peak: {"servers": str, "index": int, "store": "pool", "region": "peak", "depth": 256, "rate": 0.0,
-           "seconds": 8},
+           "seconds": 8, "every": 5},
     stop: {},
     report: {},
 }

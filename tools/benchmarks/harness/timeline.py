@@ -26,6 +26,13 @@ def _machine() -> Sample:
     return {"busy": user + nice + system + irq + softirq, "idle": idle, "disk": disk, "stolen": stolen}
 
 
+def _segments() -> Sample:
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
+                     if line.startswith("Tcp:"))
+    tcp = dict(zip(names, values))
+    return {"packets": int(tcp["InSegs"]) + int(tcp["OutSegs"]), "resent": int(tcp["RetransSegs"])}
+
+
 def _processes() -> Counter[str]:
     """Of the pool's programs: seconds in their own code, in the kernel, and ready with no core to run on."""
     spent: Counter[str] = Counter()
@@ -42,7 +49,8 @@ def _processes() -> Counter[str]:
 
 def sample(metrics_port: Optional[int]) -> Sample:
     """Times are in seconds."""
-    taken = {"time": time.time(), **_machine(), **{key: ms / 1e3 for key, ms in _processes().items()}}
+    taken = {"time": time.time(), **_machine(), **_segments(),
+             **{key: ms / 1e3 for key, ms in _processes().items()}}
     if metrics_port:
         address = f"http://127.0.0.1:{metrics_port}/metrics"
         with suppress(OSError), urllib.request.urlopen(address, timeout=1) as page:
@@ -75,9 +83,12 @@ class Timeline:
         return end
 
     def shares(self, start: float, end: float) -> dict[str, float]:
-        """Of all its cores' time. `other` is in interrupts and other programs, such as tunnels."""
+        """Of all its cores' time, and its TCP segments both ways.
+        `other` is in interrupts and other programs, such as tunnels."""
         spent = {key: self.total(key, start, end)
                  for key in ("busy", "user", "kernel", "disk", "stolen", "idle", "queued")}
         whole = max(1e-9, sum(spent[key] for key in ("busy", "disk", "stolen", "idle")))
         spent["other"] = max(0, spent.pop("busy") - spent["user"] - spent["kernel"])
-        return {key: seconds / whole for key, seconds in spent.items()}
+        rates = {f"{key}_per_s": self.total(key, start, end) / max(1e-9, end - start)
+                 for key in ("packets", "resent")}
+        return {key: seconds / whole for key, seconds in spent.items()} | rates
