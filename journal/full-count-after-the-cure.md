@@ -9,3 +9,49 @@ One machine is full at 20,000 accesses a second with 512 shards and 400 agents, 
 2. How long does each take beside its limit, and where does the time go?
 
 A machine's tunnel stops at about two cores, so servers get four cores and clients' machines three, with four agents each.
+
+## The first set
+
+It ran b561c118 for 189 core-hours. Every figure is **one run.** A region of 62 GiB gave each server 2 GB, where Tarnby has 1.25 TB. Each agent's 64 guests were played by one process, with Zipf 0.99 over
+40,000 pages of its own. Round trips took 2 ms or more. The hypervisor took 6% to 11% of the average server and 30% to 60% of the worst, and about twenty servers lost over 30% at some time.
+
+Bare TCP carried 406,000 accesses a second in a closed loop. A stream carried 258 MB/s out of each server when all sent, and 206 into one.
+
+| Thousand accesses a second | Clients | p50, p99, p99.9 and longest wait, ms |
+|---|---|---|
+| 80, 158 | Bare TCP | 2.3, 25, 54, 120; and 2.7, 32, 79, 190 |
+| 40 | As built | 4.3, 66, 1,100, 7,300 |
+| 80 | | 4.5, 1,200, 6,900, 21,000 |
+| 159 | | 9.6, 9,500, 19,000, 30,000. One failed |
+| 80 | With `busy_poll = "0s"` | 3.9, 53, 400, 13,000 |
+| 119 | | 5.1, 320, 3,200, 7,400 |
+| 78 | Also with a window of at least one attempt | 3.7, 44, 450, 1,700 |
+| 117 | | 4.1, 51, 430, 1,600 |
+| 78 | Also with no window | 4.2, 42, 120, 690 |
+| 118 | | 4.8, 67, 350, 4,100 |
+
+**The pool no longer collapses.** The leader stayed, and a fill of 16 million pages in a closed loop took 136 s, with no eviction. But two things of the clients' own made the tail.
+
+- **Polling.** Four agents and four programs on three cores spent half of them polling, which starved the tunnel. A real host has one agent and cores to spare, so later runs turned it off. It is not mended.
+- **A window of under one attempt.** An agent has far less than one attempt under way at a server. A virtual machine's pause read as a queue, and the pause that followed was longer than any queue.
+
+In the fill, 2,080 writes starved for all of their 30 s. Later loads found some of those pages unwritten, and counted 1,112 wrong answers. The 945 whose lines we fetched were zeros at version 0, and none was on the 24 machines whose fill was whole.
+The fill now has more patience.
+
+The faults ran at 120,000 a second, with the window of at least one attempt. The limit is the busiest machine's bytes over what a stream carried.
+
+| | Limit, s | Half, 90% and all senders done, s | p99 before and during on 99 machines, ms | On all 100 | Why the last were last |
+|---|---|---|---|---|---|
+| Drain, 2.1 GB | 0.3 | 7.6, 21.3, 22.4 | 57, 82 | 67, 980 | `status` named accesses at one server for half of the time. It was half idle, with 16% stolen |
+| Another, 2.2 GB | 0.3 | 1.9, 4.6, 8.5 | 36, 33 | 230, 590 | 96% was done in 3 s. Then one sender was left, for the same reason |
+| Replace, 2.1 GB | 10 | 11.1, 16.5, 26.5 | 99, 230 | 760, 1,600 | The source sent 70%, and was idle from 16 s. One partner took 10 s more for 33 MB |
+| Kill, 2.4 GB | 0.5 | 6.9, 22.8, 24.9 | 370, 37 | 2,100, 490 | It met the repair of a server that had been evicted as sick 4 s earlier |
+| A stall of 2 s | | Two copies after 3.5 | 45, 90 | 460, 590 | |
+
+Until the 90%, servers' cores spent 4% in the pool's code, 5% in its system calls and 32% to 38% in the tunnel. None waited for a disk, 3% to 11% was stolen, and half were idle.
+
+| What failed | The measurement |
+|---|---|
+| **One clients' machine tipped over, and stayed down** | Its hypervisor took half of it for 20 s, and then 30%. For 200 s it served a third of its load, and 152,900 accesses failed. Each write was sent about 30 times, and its cores were full. No access failed on the other 99 |
+| **Two servers were evicted that nobody had touched** | Both were called sick, and had lost 35% or more to the hypervisor. Bare TCP got through the same machines. One eviction met the kill, so some pages were out of service for 4 s |
+| **A move waits for a machine that only jitters** | Above |

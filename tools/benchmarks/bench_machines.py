@@ -98,14 +98,14 @@ def cpu(here: Station, given: Namespace) -> None:
 
 
 def watch(here: Station, given: Namespace) -> None:
-    """Sample this machine's time, and the counters of its server at --port, until the next `stop`."""
+    """Sample this machine's time, its packets at --interface and its server at --port, until `stop`."""
     name = str(os.getpid())
     (here.folder / f"watch.{name}.pid").write_text(name)
     port = given.port + METRICS_OFFSET if given.port else None
     while True:
         samples, end = [], time.time() + WATCH_BLOCK_S
         while time.time() < end:
-            samples.append(timeline.sample(port))
+            samples.append(timeline.sample(port, given.interface))
             time.sleep(given.every)
         here.record("watch", samples=samples)
 
@@ -183,9 +183,10 @@ def run_behind_agents(here: Station, given: Namespace, options: load.Options) ->
 
 
 def fill(here: Station, given: Namespace) -> None:
-    """At the clock's next multiple of --every seconds, write the pages that `guests` will use."""
+    """At the clock's next multiple of --every seconds, write the pages that `guests` will use.
+    It is patient, since a page that it left out would later count as a wrong answer."""
     moment = await_multiple(given.every)
-    run_behind_agents(here, given, {"fill": False, "fill_only": True, "hosts": 1})
+    run_behind_agents(here, given, {"fill": False, "fill_only": True, "hosts": 1, "patience": "5min"})
     here.record("fill", label=moment, began=moment, ended=time.time(), **load.totals)
 
 
@@ -336,7 +337,7 @@ STEPS: dict[Callable[[Station, Namespace], None], dict[str, Any]] = {
     servers: {"address": str, "listen": "0.0.0.0", "port": 7000, "count": 1, "memory": "4GiB"},
     agents: {"count": 1},
     cpu: {"label": str, "seconds": 5},
-    watch: {"port": 0, "every": 0.5},
+    watch: {"interface": str, "port": 0, "every": 0.5},
     sink: {"listen": "0.0.0.0", "seconds": 30},
     stream: {"to": str, "label": str, "every": 5, "seconds": 3},
     job: {"region": str, "every": 10},
