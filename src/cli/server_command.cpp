@@ -331,7 +331,7 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     Stop stop(config, server, profile.server, signals, chores, log, is_on_disk);
     const Evicted told = attend(server, stop, chores);
     const bool may_be_the_last = !parked.is_unparked && !every_shard(server, distrusts_nothing);
-    // Without it, the next process would take itself for one after the power cut, and end the stop.
+    // The next process then has nothing to read back.
     const bool awaits_the_cut = parked.stop != 0 && every_shard(server, has_never_joined);
     memory.set_kept(told.errand != Errand::kNone || may_be_the_last || awaits_the_cut);
     if (told.errand == Errand::kNone) return Exit::kOk;

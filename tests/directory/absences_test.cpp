@@ -70,6 +70,8 @@ class Absences : public Stage {
     run_until([&] { return status()["stop"]["parked"].size() == 4; });
   }
 
+  void resume() { ASSERT_EQ(admin({{"command", "stop"}, {"resume", true}})["resuming"], true); }
+
   /// The shards that were left unanswered ask again.
   void ask_again() {
     run_for(100ms);
@@ -265,6 +267,8 @@ TEST_F(Absences, ARefusedStopNamesTheRoomThatAllServersOfADiskLack) {
 
 TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   park_all();
+  kill("s3");
+  resume();
   kill_leader();
   start_empty("s0");
   for (const char* name : {"s1", "s2"}) revive(name, 0, true);
@@ -279,27 +283,45 @@ TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   EXPECT_EQ(status()["pages_lost"], 0);
 }
 
-TEST_F(Absences, ASecondStopLetsThePowerBeCutOnlyIfAParkedServerKeepsThePoolFromGoingOn) {
-  const auto stop_again = [&] {
-    admin({{"command", "stop"}});
-    ask_again();
-    return status()["may_switch_off"];
-  };
+TEST_F(Absences, ASecondStopTakesBackTheOrderToResume) {
   park_all();
-  EXPECT_EQ(status()["may_switch_off"], true);
-  const uint64_t stop = shard("s3").join.parked_for;
-  kill("s3");  // It may be reading its disk.
+  kill("s3");  // It is reading its disk.
   for (const char* name : {"s0", "s1", "s2"}) revive(name, 0, true);
+  resume();
   ask_again();
-  EXPECT_EQ(stop_again(), false);
-  revive("s3", stop);
-  EXPECT_EQ(stop_again(), true);
+  EXPECT_EQ(status()["may_switch_off"], false);
+  admin({{"command", "stop"}});
+  revive("s3", 0, true);
+  kill_leader();
+  ask_again();
+  EXPECT_EQ(status()["stop"]["unparked"].size(), 4);
+  EXPECT_EQ(status()["may_switch_off"], true);
+}
+
+TEST_F(Absences, APoolResumesWithServersThatWereNeverSwitchedOff) {
+  park_all();
+  revive("s0", 0, true);
+  resume();
+  ask_again();
+  EXPECT_EQ(status()["stop"], nullptr);
+  run_until_whole();
+}
+
+TEST_F(Absences, AnOrderToResumeCountsNoAnswerFromBeforeIt) {
+  park_all();
+  for (const char* name : kNames) revive(name, 0, true);
+  ask_again();
+  kill("s1");
+  resume();
+  ask_again();
+  EXPECT_EQ(status()["stop"]["silent"], Json({"s1"}));
 }
 
 TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
   park_all();
   kill("s0");
   for (const char* name : {"s1", "s2", "s3"}) revive(name, 0, true);
+  resume();
   run_for(1s);
   EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s1"}})["code"], "refused");
   run_until(
@@ -314,6 +336,8 @@ TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
 
 TEST_F(Absences, AStopOutlastsMachinesThatRunOnlyInTurn) {
   park_all();
+  for (const char* name : kNames) kill(name);
+  resume();
   for (int round = 0; round < 3; ++round) {
     for (const char* name : kNames) {
       revive(name, 0, true);
@@ -330,18 +354,19 @@ TEST_F(Absences, AStopOutlastsMachinesThatRunOnlyInTurn) {
   EXPECT_EQ(status()["stop"], nullptr);
 }
 
-TEST_F(Absences, AStopOutlastsRebootsOfOneMachineAfterAnother) {
+TEST_F(Absences, AStopOutlastsRebootsInTurnAndTogether) {
   park_all();
-  for (int round = 0; round < 2; ++round) {
+  for (const bool in_turn : {false, true, false}) {
     for (const char* name : kNames) {
       revive(name, 0, true);
-      ask_again();
+      if (in_turn) ask_again();
     }
-    ASSERT_EQ(status()["stop"]["parked"].size(), 4);
+    ask_again();
+    ASSERT_EQ(status()["stop"]["unparked"].size(), 4);
     EXPECT_EQ(status()["may_switch_off"], true);
     kill_leader();
   }
-  for (const char* name : kNames) revive(name, 0, true);
+  resume();
   ask_again();
   EXPECT_EQ(status()["stop"], nullptr);
 }
@@ -357,6 +382,7 @@ TEST_F(Absences, ADeathEndsNoStopWhileAServerThatWasBackIsOff) {
   park_all();
   kill("s0");
   for (const char* name : {"s1", "s2", "s3"}) revive(name, 0, true);
+  resume();
   ask_again();
   kill("s1");
   run_for(4 * settings.takeover);
@@ -371,6 +397,7 @@ TEST_F(Absences, MemoryThatWasReadBackCountsOnlyIfItsShardsTrustIt) {
     revive(name, 0, true);
     for (auto heir = shards.end() - 2; heir != shards.end(); ++heir) heir->join.retained_copies.clear();
   }
+  resume();
   ask_again();
   EXPECT_EQ(status()["stop"]["damaged"].size(), 4);
 }
@@ -395,6 +422,7 @@ TEST_F(Absences, NoRegionExpiresWhileThePoolIsStopped) {
   park_all();
   run_for(20s);
   for (const char* name : kNames) revive(name, 0, true);
+  resume();
   ask_again();
   run_for(6s);
   EXPECT_NE(table().region_named("r"), nullptr);
@@ -403,6 +431,7 @@ TEST_F(Absences, NoRegionExpiresWhileThePoolIsStopped) {
 TEST_F(Absences, OnlyAnOperatorStartsAPoolThatWouldLosePages) {
   park_all();
   for (const char* name : kNames) start_empty(name);
+  resume();
   ask_again();
   EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
   EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"servers", kNames}})["lost"]["r"], 8192);

@@ -74,6 +74,10 @@ class ParkedPool : public testing::Test {
 
   void start_and_read() const {
     pool.json({"up", "--dir", pool.dir()});
+    read();
+  }
+
+  void read() const {
     ASSERT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
     pool.json({"get", "kept", files / "out"});
     EXPECT_TRUE(file_contents(files / "out") == file_contents(files / "in"));
@@ -144,6 +148,39 @@ TEST_F(ParkedPool, StaysStoppedThoughAllItsProcessesAreRestarted) {
   for (const char* server : kServers)
     EXPECT_THAT(pool.log(server), testing::Not(testing::HasSubstr("has read")));
   stop_and_switch_off();
+  start_and_read();
+}
+
+TEST_F(ParkedPool, StaysStoppedThoughAllItsMachinesAreRebootedTogether) {
+  fill();
+  stop_and_switch_off();
+  for (const char* server : kServers) pool.json({"up", "--dir", pool.dir(), "--restart", server});
+  ASSERT_TRUE(eventually([&] {
+    nlohmann::json status = pool.status();
+    return status["stop"]["unparked"].size() == kServers.size() && status["may_switch_off"] == true;
+  }));
+  for (const char* server : kServers) pool.signal(server, SIGKILL);
+  for (const char* server : kServers) lose_power(server);
+  for (const char* server : kServers) start(server);
+  EXPECT_THAT(pool.run({"stop", "--resume"}).out, testing::HasSubstr("The pool goes on"));
+  read();
+}
+
+TEST_F(ParkedPool, IsStoppedAgainJustAsItResumes) {
+  fill();
+  stop_and_switch_off();
+  for (const char* server : kServers) start(server);
+  pool.json({"stop", "--resume"});
+  stop_and_switch_off({"stop", "--yes"});
+  start_and_read();
+}
+
+TEST_F(ParkedPool, IsStartedAgainByUpThoughAServerWasKilledBeforeItHadParked) {
+  fill();
+  pool.json({"stop"});
+  for (const char* server : kServers)
+    ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
+  remove(file_of("s2"));
   start_and_read();
 }
 
@@ -282,7 +319,8 @@ TEST_F(ParkedPool, ParksAgainIfItsServersWereKilledJustAsTheyWereAdmitted) {
   }
   ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["unparked"].size() == 2; }));
   for (const auto& [file, link] : links) create_hard_link(file, link);
-  pool.json({"up", "--dir", pool.dir(), "--restart", "s2"});
+  start("s2");
+  pool.json({"stop", "--resume"});
   write_text(files / "in", std::string(1 << 20, 'x'));
   pool.json({"put", "kept", files / "in"});
   ASSERT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
@@ -313,6 +351,7 @@ TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
   for (const char* server : kServers)
     pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
   ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["emptied"].size() == kServers.size(); }));
+  EXPECT_THAT(pool.run({"stop", "--resume"}), FailsWith(1, "going on may lose"));
   EXPECT_THAT(pool.run({"stop", "--cancel"}), FailsWith(1, "--yes"));
   EXPECT_THAT(pool.run({"stop", "--cancel"}), FailsWith(1, "Giving up on s0, s1, s2 loses"));
 

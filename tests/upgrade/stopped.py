@@ -55,6 +55,8 @@ def start_all_from(trial: Trial, new: Path) -> None:
     use(trial, new)
     for name in [*ETCD, *DIRECTORIES, *trial.pool.servers]:
         start_from(trial.pool[name], new)
+    if trial.pool.status()["stop"]:
+        trial.pool.command("stop", "--resume")
     trial.pool.await_health()
 
 
