@@ -68,9 +68,10 @@ def require_whole(trial: Trial, new: Path, saved: bytes) -> None:
     require(bytes_of(pool, REGION) == saved, "the region's bytes differ")
     require_restored(pool, saved)
     count(trial, 2)
-    raise_level(trial)
     require(pool.command("settings")["settings"]["require_zones"] == knew_of_zones,
-            "the upgrade has changed whether the pool requires zones")
+            "the new programs have changed whether the pool requires zones")
+    raise_level(trial)
+    require(pool.command("settings")["settings"]["require_zones"], "the upgraded pool requires no zones")
     count(trial, 3)
     trial.usual_load()
     trial.finish()

@@ -6,9 +6,15 @@ namespace pagepool::directory {
 
 Json Admin::upgrade(const Fields& fields) {
   fields.allow({"level", "abandon_timed_out"});
+  const uint32_t before = term_.format_level();
   if (const auto why_not =
           FormatGate(term_).raise(fields.number("level"), fields.flag_or("abandon_timed_out", false)))
     throw Rejection("refused", *why_not);
+  if (before < kLevel7 && term_.format_level() >= kLevel7) {
+    Settings next = term_.settings;
+    next.require_zones = true;  // Until now it may have been off only because the pool is older than it.
+    std::ignore = settings_.change(next);
+  }
   return {{"format", describe_format()}};
 }
 
