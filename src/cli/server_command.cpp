@@ -327,7 +327,8 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
       if (parking.state().is_unparked) known_file = parking.file_identity();
       continue;
     }
-    Chores chores(server, memory, parking, log, {parking, log, known_file, is_on_disk});
+    Chores chores(server, memory, parking, log,
+                  {parking, config, log, is_on_disk ? known_file : FileIdentity{}});
     Stop stop(config, server, profile.server, signals, chores, log, is_on_disk);
     const Evicted told = attend(server, stop, chores);
     const bool may_be_the_last = !parked.is_unparked && !every_shard(server, distrusts_nothing);

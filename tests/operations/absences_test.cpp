@@ -87,6 +87,32 @@ class ParkedPool : public testing::Test {
     pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
   }
 
+  void await_servers() const {
+    const auto has_joined = [&](const char* server) {
+      const std::string log = pool.log(server);
+      return log.find("has the id", log.rfind("offering")) != std::string::npos;
+    };
+    ASSERT_TRUE(eventually([&] { return std::ranges::all_of(kServers, has_joined); }));
+  }
+
+  /// Each finds its new memory, and a file that it has never read.
+  void mount_and_restart() const {
+    for (const char* server : kServers) {
+      ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
+      rename(file_of(server).concat(".away"), file_of(server));
+      start_and_await_shards(server);
+    }
+  }
+
+  void await_foreign_files() const {
+    const auto is_kept = [&](const char* server) { return exists(file_of(server)); };
+    ASSERT_TRUE(eventually([&] {
+      return pool.status()["servers_with_foreign_files"].size() == kServers.size() ||
+             !std::ranges::all_of(kServers, is_kept);
+    }));
+    EXPECT_TRUE(std::ranges::all_of(kServers, is_kept));
+  }
+
   /// Leaves the pool switched off, with each server's file of an earlier stop in place. See mount_latest().
   void mount_old_disks() const {
     pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
@@ -214,17 +240,48 @@ TEST_F(ParkedPool, KeepsFilesThatAreMountedLateFromAPoolThatHasBegunEmpty) {
   EXPECT_TRUE(eventually([&] { return !exists(file_of("s0")); }));
 }
 
-// It cannot tell this pool from one whose table is old.
-TEST_F(ParkedPool, KeepsAFileThatIsMountedAfterItsServerHasStarted) {
+TEST_F(ParkedPool, DeletesAFileThatIsMountedLateOnceThePoolHasRepairedItsPages) {
   fill();
   stop_and_switch_off();
   rename(file_of("s0"), file_of("s0").concat(".away"));
   start_and_read();
   rename(file_of("s0").concat(".away"), file_of("s0"));
-  const auto keepers = [&] { return pool.status()["servers_with_foreign_files"]; };
-  ASSERT_TRUE(eventually([&] { return !keepers().empty() || !exists(file_of("s0")); }));
-  ASSERT_TRUE(remove(file_of("s0")));
-  EXPECT_TRUE(eventually([&] { return keepers().empty(); }));
+  EXPECT_TRUE(eventually([&] { return !exists(file_of("s0")); }));
+  stop_and_switch_off();
+  start_and_read();
+}
+
+TEST_F(ParkedPool, KeepsFilesThatAreMountedAfterTheirPagesWereGivenUp) {
+  fill();
+  stop_and_switch_off();
+  for (const char* server : kServers) {
+    rename(file_of(server), file_of(server).concat(".away"));
+    start(server);
+  }
+  ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["emptied"].size() == kServers.size(); }));
+  pool.json({"stop", "--cancel", "--yes"});
+  await_servers();
+  mount_and_restart();
+  await_foreign_files();
+}
+
+TEST_F(ParkedPool, KeepsFilesThatAreMountedLateFromAPoolWhoseTableIsOld) {
+  const std::filesystem::path table = pool.dir() / "etcd0";
+  const TemporaryFolder old(pool.dir());
+  end_directory();
+  copy(table / "voter", old / "voter", std::filesystem::copy_options::recursive);
+  for (const char* name : {"etcd0", "d0"}) start(name);
+  fill();
+  stop_and_switch_off();
+  end_directory();
+  remove_all(table / "voter");
+  rename(old / "voter", table / "voter");
+  for (const char* server : kServers) rename(file_of(server), file_of(server).concat(".away"));
+  for (const char* name : {"etcd0", "d0", "s0", "s1", "s2"}) start(name);
+  await_servers();
+  mount_and_restart();
+  await_foreign_files();
+  EXPECT_THAT(pool.run({"stop"}), FailsWith(1, "another history"));
 }
 
 TEST_F(ParkedPool, IsNotStoppedWhileItsTableLiesInMemory) {

@@ -50,8 +50,9 @@ TextRow sickness_lines(const json& servers) {
 TextRow stop_lines(const json& stop, bool resumes) {
   TextRow lines{"STOPPED: after the power cut, run 'pagepool stop --resume'."};
   if (resumes || stop.contains("parking")) {
-    lines[0] = fmt::format("{}: keep the power on. Run 'pagepool declare-dead' for a server that is gone for good.",
-                           resumes ? "RESUMING" : "STOPPING");
+    lines[0] =
+        fmt::format("{}: keep the power on. Run 'pagepool declare-dead' for a server that is gone for good.",
+                    resumes ? "RESUMING" : "STOPPING");
   }
   for (const auto& [step, text] :
        {std::pair("parking", "Still parking"), std::pair("parked", "Parked"),
@@ -257,7 +258,8 @@ std::string format_rate(double rate) {
 std::string describe_status(const json& status) {
   // No server reports then, so the table would show each as down and empty.
   if (const json stop = status.value("stop", json()); !stop.is_null())
-    return fmt::format("{}\n{}", fmt::join(stop_lines(stop, status.value("resuming", false)), "\n"), totals_of(status));
+    return fmt::format("{}\n{}", fmt::join(stop_lines(stop, status.value("resuming", false)), "\n"),
+                       totals_of(status));
   const json& p99 = status.at("p99");
   const bool recent = !p99.empty() && p99.back().at("age_s") < 5;
   TextRow closing = movement_lines(status);
