@@ -315,8 +315,6 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
         running.emplace(config, profile, !options.zone, options.listen.hostname, memory, parking);
     std::optional<HttpServer> http;
     if (options.http) http.emplace(*options.http, pages_of(server));
-    log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
-                    format_address(profile.address)));
     const bool is_on_disk = parked.stop != 0 || parked.is_unparked;
     if (is_on_disk) report_ready();  // It is no member for as long as the pool is stopped.
     if (std::exchange(may_read_again, false) && is_outdone(parking, stats_of(server))) {
@@ -327,6 +325,8 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
       if (parking.state().is_unparked) known_file = parking.file_identity();
       continue;
     }
+    log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
+                    format_address(profile.address)));
     Chores chores(server, memory, parking, log,
                   {parking, config, log, is_on_disk ? known_file : FileIdentity{}});
     Stop stop(config, server, profile.server, signals, chores, log, is_on_disk);
