@@ -76,6 +76,30 @@ TEST_F(CInterface, AWriteOfBytesThatIsRepeatedLandsOnceUnlessItsClientHasLooked)
   pagepool_close(other);
 }
 
+TEST_F(CInterface, AnAccessThatFailsOrIsSkippedDoesNotMakeARepeatedWriteOfBytesANewOne) {
+  const std::string config = pool.config();
+  const pagepool_options options{.config = config.c_str(), .timeout_us = 30'000'000};
+  pagepool_client* other = nullptr;
+  ASSERT_EQ(pagepool_connect(&options, &other), PAGEPOOL_OK);
+  pagepool_region same{};
+  ASSERT_EQ(pagepool_open_region(other, region.name, &same), PAGEPOOL_OK);
+  const uint64_t offset = region.pages * PAGEPOOL_PAGE_SIZE - 2;  // Only its first two bytes land.
+  Page page{};
+  pagepool_request earlier = pagepool_read_request(&region, region.pages - 1, page.data());
+  ASSERT_EQ(pagepool_run(client, &earlier), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_write_bytes(client, &region, offset, "1111", 4), PAGEPOOL_OUT_OF_RANGE);
+
+  EXPECT_EQ(pagepool_run_unfinished(client, &earlier, 1), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_read_bytes(client, &region, offset + 2, page.data(), 2), PAGEPOOL_OUT_OF_RANGE);
+  EXPECT_EQ(pagepool_write_bytes(client, &region, offset + 2, "33", 2), PAGEPOOL_OUT_OF_RANGE);
+  EXPECT_EQ(pagepool_write_bytes(other, &same, offset, "22", 2), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_grow(client, &region, region.pages + 1), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_write_bytes(client, &region, offset, "1111", 4), PAGEPOOL_AMBIGUOUS);
+  EXPECT_EQ(pagepool_read_bytes(client, &region, offset, page.data(), 4), PAGEPOOL_OK);
+  EXPECT_STREQ(page.data(), "2211");
+  pagepool_close(other);
+}
+
 TEST_F(CInterface, AWriteOfBytesThatNobodyHasReplacedIsFinishedByItsRepeat) {
   const std::vector bytes(300 * PAGEPOOL_PAGE_SIZE, 'x');
   EXPECT_EQ(pagepool_write_bytes(client, &region, 5, bytes.data(), bytes.size()), PAGEPOOL_OUT_OF_RANGE);
