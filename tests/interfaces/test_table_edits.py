@@ -302,3 +302,11 @@ def test_a_process_pool_is_told_of_a_copy_that_cannot_be_opened(create, pool):
         for call, handle in ((add_one, region), (pagepool.HashTable.drop, table)):
             with pytest.raises(pagepool.NoRegion):
                 workers.apply_async(call, (handle,)).get(120)
+
+
+def test_a_tally_that_is_refused_holds_back_no_other(pool, request):
+    with pagepool.Client(pool.config, timeout=60) as client:
+        region = client.create_region(request.node.name, 1)
+        with pytest.raises(pagepool.Invalid):
+            region.tally_many([0, 0, 0], 0, 8, [0, 5, 6], [-1, 1, 1])
+        assert [region.tally(0, 0, 8, 5), region.tally(0, 0, 8, 6)] == [1, 1]
