@@ -23,6 +23,7 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   order_.clear();
   failed_.clear();
   written_.clear();
+  labels_.clear();
   requests_ = requests;
   thread_ = std::this_thread::get_id();
   is_alone_ = is_alone;
@@ -33,6 +34,8 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
     const Request& request = requests[index];
     if (request.finished()) continue;
     states_[index] = is_rerun(request) ? State::kInDoubt : State::kUnstarted;
+    if (states_[index] == State::kInDoubt && request.status != Status::ambiguous)
+      labels_.push_back(Doubts::label_of(request));
     has_reads = has_reads || !is_write(request.operation);
     has_failures = has_failures || mark_in(request) != 0 || states_[index] == State::kInDoubt;
     ++unstarted_;
@@ -42,6 +45,7 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
       written_.push_back(key_of(requests[index]));
   }
   std::ranges::sort(written_);
+  std::ranges::sort(labels_);
   misplaced_ = has_failures ? misplaced_failures(requests, permits_) : std::vector<uint64_t>();
   if (has_failures) places_.resize(requests.size());
   if (!has_failures && unstarted_ == requests.size()) return;
@@ -137,6 +141,8 @@ void Lineup::skip_next() {
   ++next_;
   permits_.on_left(1);
 }
+
+bool Lineup::reruns(uint32_t label) const { return std::ranges::binary_search(labels_, label); }
 
 Status Lineup::on_turn(const Request& request) {
   State& state = states_[index_of(request)];

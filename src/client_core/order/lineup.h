@@ -87,6 +87,7 @@ class Lineup : private Gate {
   [[nodiscard]] uint64_t rank_at(size_t index) const;
 
   [[nodiscard]] uint64_t number_of(const Request& request) const override { return place_of(request).number; }
+  [[nodiscard]] bool reruns(uint32_t label) const override;
   Status on_turn(const Request& request) override;
   void on_ended(Request& request) override;
 
@@ -106,6 +107,7 @@ class Lineup : private Gate {
   size_t writes_ = 0;  ///< Under way.
   size_t doubts_ = 0;  ///< Whose outcomes can still be had.
   size_t next_ = 0;
+  std::vector<uint32_t> labels_;  ///< Of its writes in doubt, in order.
   std::vector<PageKey> written_;  ///< In order. Empty unless the call has reads too.
 };
 
