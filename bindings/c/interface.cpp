@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "calls.h"
+#include "client/issuers.h"
 #include "layout.h"
 #include "pagepool/pagepool.h"
 #include "pagepool/pagepool.hpp"
@@ -71,9 +72,15 @@ pagepool_status run_with(Run run, bool (*may_skip)(const Request&), pagepool_cli
   return status != PAGEPOOL_OK ? status : refusal;
 }
 
+std::string_view name_in(const pagepool_region& region) {
+  return {region.name, strnlen(region.name, PAGEPOOL_NAME_SIZE)};
+}
+
 pagepool::Region from_c(const pagepool_region* region) {
-  required(region, "region");
-  return {region->id, region->pages, std::string(region->name, strnlen(region->name, PAGEPOOL_NAME_SIZE))};
+  const std::string_view name = name_in(*required(region, "region"));
+  if (pagepool::names_another_region(region->id, name))
+    throw Error(Status::no_region, "this handle's id now belongs to another region, so open its name again");
+  return {region->id, region->pages, std::string(name)};
 }
 
 pagepool_region to_c(const pagepool::Region& region) {
@@ -143,9 +150,10 @@ pagepool_status check_still_there(pagepool_client* client, std::span<const Reque
   });
 }
 
-/// Without a region it names id 0, which no region has.
+/// Without a region, or with a handle whose id is now another's, it names id 0, which no region has.
 pagepool_request describe(const pagepool_region* region, pagepool_request request) {
-  request.region = region != nullptr ? region->id : 0;
+  const bool is_sound = region != nullptr && !pagepool::names_another_region(region->id, name_in(*region));
+  request.region = is_sound ? region->id : 0;
   request.status = PAGEPOOL_RETRY;
   return request;
 }

@@ -39,6 +39,17 @@ TEST_F(CInterface, AClientJoinsInTheJobThatItNames) {
   pagepool_close(task);
 }
 
+TEST_F(CInterface, AStoredHandleWhoseIdIsNowAnotherRegionsReachesNothing) {
+  const pagepool_region stored{.id = region.id, .pages = region.pages, .name = "of an earlier history"};
+  Page page{"mine"};
+  pagepool_request write = pagepool_write_request(&stored, 0, page.data());
+  EXPECT_EQ(pagepool_run(client, &write), PAGEPOOL_NO_REGION);
+  EXPECT_EQ(pagepool_write_bytes(client, &stored, 0, "mine", 4), PAGEPOOL_NO_REGION);
+  EXPECT_EQ(pagepool_read_bytes(client, &stored, 0, page.data(), 4), PAGEPOOL_NO_REGION);
+  ASSERT_EQ(pagepool_read_bytes(client, &region, 0, page.data(), page.size()), PAGEPOOL_OK);
+  EXPECT_EQ(page, Page{});
+}
+
 TEST_F(CInterface, BytesCrossIntoThePagesThatARegionHasGrownBy) {
   ASSERT_EQ(pagepool_grow(client, &region, 9), PAGEPOOL_OK) << pagepool_last_error();
   EXPECT_EQ(region.pages, 9);
