@@ -284,6 +284,30 @@ def test_copies_are_fenced_with_their_job_whatever_their_environment(pool, monke
             copied_table.writer(0)
 
 
+@pytest.mark.parametrize("is_table", [False, True])
+def test_the_copies_of_a_copy_are_fenced_with_it(create, pool, request, is_table):
+    def copy_of(handle):
+        return pickle.loads(pickle.dumps(handle))
+
+    def use(handle):
+        return handle.count_keys_stored() if is_table else add_one(handle)
+
+    with pagepool.Client(pool.config, timeout=60) as client:
+        origin = create() if is_table else client.create_region(request.node.name, 1)
+        copy = copy_of(origin)
+        use(copy)
+        its_client = max(host["id"] for host in pool.run("hosts")["hosts"])
+        child, sibling = copy_of(copy), copy_of(origin)
+        use(child)
+        pool.run("fence", str(its_client))
+        for descendant in (child, copy_of(child), copy_of(copy)):
+            with pytest.raises(pagepool.Fenced):
+                use(descendant)
+        for _ in range(20):
+            use(sibling)
+            sibling = copy_of(sibling)
+
+
 def test_a_copy_has_the_size_that_the_region_has_grown_to(pool):
     with pagepool.Client(pool.config, timeout=60) as client:
         region = client.create_region("grown-copy", 1)
