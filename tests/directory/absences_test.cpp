@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/slices.h"
 #include "directory/serving/shard_service.h"
 #include "protocol/agreement.h"
 #include "protocol/heartbeat_count.h"
@@ -504,6 +505,27 @@ TEST_F(Absences, OnlyMemoryThatWasParkedForTheLatestErrandCounts) {
   revive("s0", earlier);
   await_errand("s0", Errand::kPark);
   EXPECT_EQ(status()["stop"]["parking"], Json({"s0"}));
+}
+
+/// The parameter is how many commits the leader lives for, each of one change.
+class SplitStop : public Absences, public testing::WithParamInterface<int> {
+ protected:
+  void TearDown() override { slice_caps = {}; }
+};
+
+INSTANTIATE_TEST_SUITE_P(AfterEach, SplitStop, testing::Range(0, 6));
+
+TEST_P(SplitStop, IsFinishedByTheNextLeader) {
+  slice_caps[raw(Pass::kCommit)] = 1;
+  deliver(leader().directory, leader().connect(Role::kOperator, now), AdminCall{R"({"command": "stop"})"},
+          now);
+  run_until([&] { return shard("s0").told.errand == Errand::kPark; });
+  for (int count = 0; count < GetParam(); ++count) step();
+  slice_caps = {};
+  kill_leader();
+  run_for(2s);
+  EXPECT_EQ(status()["stop"]["parking"], Json(kNames));
+  for (const char* name : kNames) EXPECT_EQ(shard(name).told.errand, Errand::kPark) << name;
 }
 
 using BlockedRestart = Stage;

@@ -87,10 +87,18 @@ std::vector<const ShardEntry*> emptied_shards(const Term& term) {
   return emptied;
 }
 
-// No repair is planned between these evictions, so no run goes on with one of its two servers.
 void PoolStop::begin() {
   term_.outbox.note("pool_stopped");
   term_.add_event("pool_stopped", "the pool is stopped, and its servers park their memory on disk");
+  send_all_away();
+}
+
+void PoolStop::take_over() {
+  if (is_stopped(term_.table)) send_all_away();
+}
+
+// No repair is planned between these evictions, so no run goes on with one of its two servers.
+void PoolStop::send_all_away() {
   const uint64_t stop = term_.table.totals().index;
   for (const auto& [id, server] : term_.table.servers()) {
     const bool is_needed = std::ranges::any_of(
@@ -99,11 +107,10 @@ void PoolStop::begin() {
     const bool takes_part = std::ranges::any_of(server.members, [&](const ShardEntry* shard) {
       return !shard->runs.empty() || !term_.watch.has_lost_touch(shard->id());
     });
-    if (is_needed || takes_part) {
-      term_.put_absence(server, {.step = AbsenceStep::kParking, .stop = stop});
-    } else if (server.record.absence.step != AbsenceStep::kNone) {
-      term_.put_absence(server, {});
-    }
+    const Absence absence =
+        is_needed || takes_part ? Absence{.step = AbsenceStep::kParking, .stop = stop} : Absence{};
+    if (!server.is_stopped() && server.record.absence.step != absence.step)
+      term_.put_absence(server, absence);
     while (!server.members.empty()) term_.evict(*server.members.front(), true);
   }
 }

@@ -23,6 +23,8 @@ class PoolStop {
   explicit PoolStop(Term& term) : term_(term) {}
 
   void begin();
+  /// For a new leader, since the last may have committed only a part of the beginning.
+  void take_over();
   void set_resuming(bool resumes);
   void end(std::string_view reason);
   /// While the pool is stopped, a Join only tells how far its server is.
@@ -32,6 +34,7 @@ class PoolStop {
   void end_if_all_are_back();
 
  private:
+  void send_all_away();
   void end_if_all_answer();
   [[nodiscard]] bool would_lose_pages() const;
 
