@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/trial.h"
+
 namespace pagepool {
 namespace {
 
@@ -20,7 +22,7 @@ void PeerPriority::begin_round(Loop::Events& events, Instant now) {
   for (auto event = round.begin(); event != round.end(); ++event) {
     if (links_.is_peer(LinkId{event->data.u64})) std::rotate(others++, event, event + 1);
   }
-  is_short_round_ = round.end() - others <= kMostClientsInShortRound;
+  is_short_round_ = round.end() - others <= kMostClientsInShortRound && trial::knob(trial::Knob::short_round) == 0;
   looked_ = now;
 }
 
