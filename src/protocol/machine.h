@@ -87,15 +87,6 @@ class Network {
     open.add(message, payload);
   }
 
-  template <typename Message>
-  void send_loose(LinkId link, const Message& message) {
-    std::ignore = write_frame(pool_, message, 0, [&](size_t size) {
-      bytes_sent_ += size;
-      return append_loose(link, size);
-    });
-  }
-  [[nodiscard]] virtual MutableBytes append_loose(LinkId link, size_t size) { return append(link, size); }
-
   void send_packs() {
     packs_.close_all([&](LinkId link, Pack& open) { send_pack(link, open); });
   }

@@ -87,6 +87,4 @@ void Endpoint::log(std::string_view line) {
   if (log_) log_(line);
 }
 
-MutableBytes Endpoint::append_loose(LinkId link, size_t size) { return links_.append_loose(*this, link, size); }
-
 }  // namespace pagepool

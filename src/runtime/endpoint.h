@@ -87,7 +87,6 @@ class Endpoint final : public Network {
   void note(std::string_view event) override { ++notes_[event]; }
   void log(std::string_view line) override;
   [[nodiscard]] MutableBytes append(LinkId link, size_t size) override;
-  [[nodiscard]] MutableBytes append_loose(LinkId link, size_t size) override;
 
  private:
   friend class LinkTable;

@@ -6,7 +6,6 @@
 #include <cerrno>
 
 #include "base/check.h"
-#include "runtime/trial.h"
 
 namespace pagepool {
 namespace {
@@ -34,7 +33,6 @@ size_t EventQueue::wait(Duration timeout, std::span<epoll_event> ready) {
       const itimerspec setting{.it_value = to_timespec(deadline - now)};
       POOL_CHECK(timerfd_settime(timer_.get(), 0, &setting, nullptr) == 0, "no timer: errno {}", errno);
       rings_at_ = deadline;
-      trial::add(trial::Stat::timers);
     }
     if (const size_t count = take(-1, ready)) return count;
   }
@@ -44,8 +42,6 @@ size_t EventQueue::wait(Duration timeout, std::span<epoll_event> ready) {
 size_t EventQueue::take(int timeout_ms, std::span<epoll_event> ready) {
   const int count = epoll_wait(epoll_.get(), ready.data(), static_cast<int>(ready.size()), timeout_ms);
   POOL_CHECK(count >= 0 || errno == EINTR, "epoll_wait failed with errno {}", errno);
-  if (count > 0) trial::add(trial::Stat::epolls);
-  if (timeout_ms != 0) trial::add(trial::Stat::sleeps);
   const auto found = ready.first(std::max(count, 0));
   const auto end =
       std::remove_if(found.begin(), found.end(), [](const auto& event) { return event.data.u64 == kTimer; });

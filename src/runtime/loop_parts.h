@@ -24,7 +24,6 @@ struct Loop::Parts {
   BackgroundWork background{links, schedule};
   PeerPriority peers{links, schedule};
   std::atomic<bool> stopping = false;
-  bool is_shard = false;
   std::mutex posted_mutex;
   std::vector<std::function<void()>> posted;
 };

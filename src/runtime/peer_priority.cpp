@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/trial.h"
-
 namespace pagepool {
 namespace {
 
@@ -22,7 +20,7 @@ void PeerPriority::begin_round(Loop::Events& events, Instant now) {
   for (auto event = round.begin(); event != round.end(); ++event) {
     if (links_.is_peer(LinkId{event->data.u64})) std::rotate(others++, event, event + 1);
   }
-  is_short_round_ = round.end() - others <= kMostClientsInShortRound && trial::knob(trial::Knob::short_round) == 0;
+  is_short_round_ = round.end() - others <= kMostClientsInShortRound;
   looked_ = now;
 }
 

@@ -25,9 +25,6 @@ class FrameReader {
   void keep(Bytes start, size_t size, ChunkPool& pool);
   void clear(ChunkPool& pool);
 
-  bool may_peek = false;
-  bool keeps_byte = false;
-
  private:
   Arrival read_fresh(auto& source, MutableBytes shared);
   Arrival read_rest(auto& source, MutableBytes shared);
