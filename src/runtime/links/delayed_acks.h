@@ -14,7 +14,8 @@ namespace pagepool {
 class DelayedAcks {
  public:
   /// One for each link.
-  struct Entry : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  struct Entry
+      : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     int socket = -1;
     Instant heard{};
   };
