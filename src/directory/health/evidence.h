@@ -6,7 +6,6 @@
 #include <bitset>
 
 #include "directory/health/slowness.h"
-#include "directory/health/wariness.h"
 #include "directory/term/watch.h"
 
 namespace pagepool::directory {
@@ -72,9 +71,6 @@ struct ServerHistory {
   Instant spared_until = Instant::min();  ///< It fell silent together with another server.
   Instant missed_alone_since = kNever;
   Instant blamed_until = Instant::min();  ///< It has been evicted for a cut.
-  Instant found_at_fault = kNever;        ///< It was evicted or found sick then, and has yet to be well.
-  Instant hung_up_since = kNever;         ///< With all its shards.
-  Instant failing_since = kNever;         ///< In enough health rounds to be sick.
 
   uint64_t age = 0;  ///< In health rounds, as are the next two.
   uint64_t well_for = 0;
@@ -127,7 +123,7 @@ class Stragglers {
 
 /// None of it is committed, so a new leader starts afresh.
 struct History {
-  /// Of bad links, silences and mistakes.
+  /// Of bad links and silences.
   static constexpr Duration kMemory = 60s;
 
   /// Takes in the present moment. Afterwards every server of the table has an entry.
@@ -143,7 +139,6 @@ struct History {
   absl::btree_map<ServerId, ServerHistory> servers;
   absl::btree_map<ServerPair, Instant> bad_links;  ///< When one last suspected the other.
   Slowness slowness{kMemory};                      ///< Of the whole pool.
-  Wariness wariness{kMemory};
 
   std::optional<Minority> minority;
   std::optional<Instant>
@@ -158,7 +153,6 @@ struct History {
 
  private:
   void observe_servers(const Reports& reports);
-  void observe_recovery(const Watch& watch, const ServerEntry& server);
   void observe_links(const Reports& reports);
   void spare_stragglers(const Reports& reports);
 
