@@ -91,8 +91,12 @@ class Agent final : public Machine {
 
   /// An agent has no accesses of its own.
   struct RouteWatcher final : ConnectionUser {
-    void on_routes_changed(Instant /*now*/) override { have_changed = true; }
+    explicit RouteWatcher(Agent& its_agent) : agent(its_agent) {}
 
+    void on_routes_changed(Instant /*now*/) override { have_changed = true; }
+    void on_renewing(const ShardLink& link, Instant now) override { agent.confirmer_.tell(link, now); }
+
+    Agent& agent;
     bool have_changed = false;
   };
 
@@ -110,7 +114,7 @@ class Agent final : public Machine {
   const Handshakes& handshakes_;
   uint64_t nonce_;
   uint64_t starts_;
-  RouteWatcher route_watcher_;
+  RouteWatcher route_watcher_{*this};
   PoolConnection connection_;
   const Settings& settings_ = connection_.settings();
   Routes routes_ = connection_.routes();
