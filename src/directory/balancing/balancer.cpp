@@ -1,6 +1,7 @@
 #include "directory/balancing/balancer.h"
 
 #include "directory/balancing/primaries.h"
+#include "directory/balancing/relief.h"
 #include "directory/planning/capacity.h"
 
 namespace pagepool::directory {

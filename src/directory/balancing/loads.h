@@ -20,6 +20,7 @@ class Loads {
     double rate = 0;
     double busy = 0;     ///< The share of its time for which its thread has work.
     double carried = 0;  ///< Bytes a second.
+    double messages = 0;  ///< That it receives in a second.
     Rates extents;
     Rates hot_pages;
   };
