@@ -50,6 +50,7 @@ class ConfirmedWrites {
   absl::btree_map<ClientId, Confirmation> passed_on_;
   /// For each partner's link, the client from which it has yet to be sent `passed_on_`, if there is one.
   absl::btree_map<LinkId, std::optional<ClientId>> links_;
+  Instant next_news_ = Instant::min();
   bool sweeping_ = false;
 };
 
