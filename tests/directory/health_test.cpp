@@ -258,6 +258,28 @@ TEST_F(Sickness, TwoSickServersAreEmptiedWithoutLosingBothCopiesOfAPage) {
   EXPECT_EQ(status_of("s1")["copies"], 0);
 }
 
+TEST_F(Sickness, AServerThatStallsIsDrainedSoThatAnotherMayCrashMeanwhile) {
+  begin(5);
+  for (FakeShard& each : shards) each.pages_per_second = 16;
+  tell_all_clients(&FakeClient::stalling, {"s0"});
+  for (int round = 0; round < 60; ++round) {
+    health_rounds(1);
+    ASSERT_EQ(table().damaged_pages(), 0);
+  }
+  EXPECT_EQ(status_of("s0")["copies"], 0);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(Sickness, AnEmptiedServerIsEvictedOnlyIfItIsTooSlowToRedirectClients) {
+  begin(5);
+  tell_all_clients(&FakeClient::stalling, {"s0"});
+  health_rounds(20);
+  ASSERT_EQ(evictions(), 0);
+  stall = 900ms;
+  health_rounds(20);
+  EXPECT_EQ(evictions(), 1);
+}
+
 TEST_F(Sickness, AServerThatStallsIsNotEvictedIfItsCopiesFitNowhereElse) {
   begin(2);
   tell_all_clients(&FakeClient::stalling, {"s0"});
@@ -318,7 +340,9 @@ TEST_F(Sickness, ABusyServerThatStallsMostOfTheTimeIsSickUnlessItsPagesAreHot) {
   }
   hot_pages.clear();
   EXPECT_LE(health_rounds_until(backup, "sick"), 10);
-  EXPECT_EQ(evictions(), 1);
+  health_rounds(1);
+  EXPECT_EQ(status_of(backup)["copies"], 0);
+  EXPECT_EQ(evictions(), 0);
 }
 
 TEST_F(Sickness, ABusyServerIsHotByItsBytesThoughOthersServeAsManyAccesses) {
@@ -354,7 +378,8 @@ TEST_F(Sickness, ServersThatStarveInTurnAreNotTakenForHotPages) {
     health_rounds(7);
   }
   EXPECT_EQ(sick(), Json::array({"s0", "s1"}));
-  EXPECT_EQ(evictions(), 2);
+  for (const char* name : {"s0", "s1"}) EXPECT_EQ(status_of(name)["copies"], 0);
+  EXPECT_EQ(evictions(), 0);
 }
 
 TEST_F(Sickness, AServerThatStarvesIntoSilenceGetsNoPagesBackUntilItsProbationIsOver) {
@@ -409,7 +434,7 @@ TEST_F(Sickness, AStarvedServerGoesThoughOnlyOneMachineHasClients) {
     }
     health_rounds(1);
   }
-  EXPECT_EQ(evictions(), 1);
+  EXPECT_EQ(status_of("s0")["copies"], 0);
 }
 
 TEST_F(Sickness, BusyExcusesAServerThatClientsMissOnlyWhileItServesSome) {
@@ -430,7 +455,8 @@ TEST_F(Sickness, StallsThatFollowThePagesStopTheEvictionsAndRaiseAnAlert) {
     tell_all_clients(&FakeClient::stalling, {name});
     health_rounds(7);
   }
-  EXPECT_EQ(evictions(), 1);
+  for (const auto& [id, one] : table().servers())
+    EXPECT_EQ(one.record.health.sick_count, one.name() == "s0" ? 1 : 0);
   EXPECT_EQ(status()["evictions_stopped"],
             "taking the pages off s0 did not end the trouble, which now points to s1");
   EXPECT_GT(status_of("s1")["copies"], 0);

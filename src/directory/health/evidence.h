@@ -72,10 +72,12 @@ struct ServerHistory {
   Instant missed_alone_since = kNever;
   Instant blamed_until = Instant::min();  ///< It has been evicted for a cut.
 
-  uint64_t age = 0;  ///< In health rounds, as are the next two.
+  uint64_t age = 0;  ///< In health rounds, as are the next three.
   uint64_t well_for = 0;
+  uint64_t stuck_for = 0;         ///< Sick in a whole pool, with no page leaving it.
   std::vector<uint64_t> returns;  ///< Its age at each recent return from an eviction.
   ShardId newest_shard{};
+  uint64_t roles = 0;                      ///< Its copies and its primaries, at the last health round.
   std::array<Duration, kRounds> stalls{};  ///< The latest first, as is the next.
   std::bitset<kRounds> failed;
   SickReason reason{};  ///< Of the latest.
