@@ -83,6 +83,29 @@ class Absences : public Stage {
   static constexpr std::array kNames{"s0", "s1", "s2", "s3"};
 };
 
+TEST_F(Absences, TheReliefOfAThrottledServerWaitsForARestart) {
+  ASSERT_EQ(admin({{"command", "restart"}, {"servers", {"s0"}}, {"force", true}})["ok"], true);
+  copying = false;
+  run_until([&] { return step_of("s0") == AbsenceStep::kHandingOver; });
+  const auto throttle = [&](const std::string& name) {
+    for (FakeShard& each : shards)
+      each.cpu = {.used = 50, .denied = each.join.profile.server == name ? 50U : 0U};
+  };
+  throttle("s1");
+  run_for(200ms);
+  const uint64_t index = table().totals().index;
+  run_for(500ms);
+  EXPECT_EQ(table().totals().index, index) << "each undoes the other's swaps";
+
+  copying = true;
+  await_departure("s0");
+  revive("s0");
+  throttle("s0");
+  copying = true;
+  run_until([&] { return step_of("s0") == AbsenceStep::kRestarted; });
+  run_until([&] { return server("s0").usage.primaries == 0; });
+}
+
 TEST_F(Absences, EachServerLeavesAloneWithNoPrimariesAndGetsThemBackUnderAnyLeader) {
   const auto before = layout();
   restart_all();

@@ -261,6 +261,8 @@ void Stage::sample(FakeShard& shard) {
   Report& report = shard.report;
   report.sampled = 1s;
   report.busy = shard.work_in_a_second;
+  report.queue = shard.queue;
+  report.messages = shard.messages;
   shard.runs.for_each(kEverything, [&](Range range, const Placement& run) {
     if (run.primary != shard.join.shard) return;
     auto accesses = static_cast<uint64_t>(accesses_per_page * static_cast<double>(range.size()));

@@ -51,6 +51,8 @@ struct FakeShard {
   bool full = false;
   bool busy = false;
   CpuShares cpu;
+  Duration queue{};       ///< Of its heartbeats.
+  uint64_t messages = 0;  ///< A second.
   bool drops_writes = false;
   Duration work_in_a_second{};
   Stopping stopping{};

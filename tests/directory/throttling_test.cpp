@@ -1,4 +1,4 @@
-// Servers that say that they are denied CPU time.
+// Servers that say that they are denied CPU time, or that their ports are full.
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -74,6 +74,124 @@ TEST_F(Throttled, OneThatWaitsForACoreBecauseItHasTheMostWorkIsNot) {
   shard("s0").cpu = kHalf;
   run_for(5s);
   EXPECT_FALSE(is_throttled("s0"));
+}
+
+TEST_F(Throttled, OneThatHasTimeToSpareIsOnlyIfItsLackLastsAndThenStaysSo) {
+  begin(5);
+  for (FakeShard& each : shards) each.cpu = {.used = 10};
+  const auto hover = [&](int times, Duration above) {
+    for (; times > 0; --times) {
+      shard("s0").cpu = {.used = 10, .denied = 35};
+      run_for(above);
+      shard("s0").cpu = {.used = 10, .denied = 20};
+      run_for(15s);
+    }
+  };
+  const uint64_t index = table().totals().index;
+  hover(3, 2s);
+  EXPECT_EQ(table().totals().index, index);
+  hover(1, 6s);
+  EXPECT_TRUE(is_throttled("s0"));
+  EXPECT_EQ(primaries("s0"), 0);
+}
+
+TEST_F(Throttled, ItHandsOverInTheUsualSlices) {
+  settings.move_slice_pages = 16;
+  begin(5);
+  copying = false;
+  shard("s0").cpu = kHalf;
+  run_until([&] { return !table().moves().empty(); });
+  for (const auto& [range, run] : all_runs()) EXPECT_LE(run.slice, 16);
+}
+
+/// Each copy brings its server as many messages, and a port carries only so many.
+class SlowPorts : public Throttled {
+ protected:
+  void SetUp() override {
+    accesses_per_page = 1;
+    begin(8);
+    usual_ = server("s7").usage.copies;
+  }
+
+  /// With `waits`, clients wait for each answer, so the slowest server sets the pace of all.
+  void serve(Duration span, bool waits = false) {
+    for (const Instant end = now + span; now < end; run_for(250ms)) {
+      const auto fill_of = [&](const std::string& name) {
+        return share(name) / (capacity.contains(name) ? capacity.at(name) : 2);
+      };
+      double pace = 1;
+      for (const auto& [name, most] : capacity) pace = waits ? std::min(pace, 1 / fill_of(name)) : 1;
+      for (FakeShard& each : shards) {
+        const std::string& name = each.join.profile.server;
+        const double fill = pace * fill_of(name);
+        each.messages = static_cast<uint64_t>(1e4 * pace * share(name) / std::max(fill, 1.0));
+        each.report.carried = 1000 * each.messages;
+        each.queue = fill > 0.999 || far.contains(name) ? 20ms : 1ms;
+      }
+    }
+  }
+  /// Of the copies that each had at first.
+  double share(const std::string& name) {
+    return static_cast<double>(server(name).usage.copies) / static_cast<double>(usual_);
+  }
+
+  std::map<std::string, double> capacity;  ///< Likewise.
+  std::set<std::string> far;               ///< Their heartbeats wait whatever they carry.
+
+ private:
+  uint64_t usual_ = 0;
+};
+
+TEST_F(SlowPorts, LoseJustEnoughPagesAndAreNotFilledAgain) {
+  capacity = {{"s0", 0.6}, {"s1", 0.6}};
+  for (int second = 0; second < 60; ++second) {
+    serve(1s);
+    ASSERT_EQ(table().damaged_pages(), 0);
+  }
+  ASSERT_EQ(create("later", 1U << 14U).status, Status::ok);
+  serve(1min);
+  for (const char* name : {"s0", "s1"}) {
+    EXPECT_TRUE(is_throttled(name));
+    EXPECT_NEAR(share(name), 0.5, 0.1);
+  }
+  EXPECT_EQ(evictions(), 0);
+
+  capacity.clear();
+  serve(settings.pin_time);
+  EXPECT_FALSE(is_throttled("s0"));
+  EXPECT_GT(share("s0"), 1);
+}
+
+TEST_F(SlowPorts, AreFoundThoughTheyHoldAllOthersToTheirPace) {
+  capacity = {{"s0", 0.3}};
+  serve(1min, true);
+  EXPECT_TRUE(is_throttled("s0"));
+  EXPECT_NEAR(share("s0"), 0.25, 0.05);
+}
+
+TEST_F(SlowPorts, EqualOnesAtTheirPeakCostOneServerAFewPages) {
+  for (const FakeShard& each : shards) capacity[each.join.profile.server] = 0.5;
+  capacity["s0"] = 0.48;
+  capacity["s1"] = 0.49;
+  serve(1min, true);
+  for (const auto& [name, most] : capacity) {
+    EXPECT_FALSE(is_throttled(name));
+    EXPECT_GT(share(name), name == "s0" ? 0.85 : 0.95) << name;
+  }
+}
+
+TEST_F(SlowPorts, ADelayThatIsNoQueueDoesNotEmptyAServer) {
+  far = {"s0"};
+  serve(2min);
+  EXPECT_FALSE(is_throttled("s0"));
+  EXPECT_GT(share("s0"), 0.7);
+}
+
+TEST_F(SlowPorts, AThreadThatIsBusyIsNotOne) {
+  capacity = {{"s0", 0.6}};
+  shard("s0").work_in_a_second = 900ms;
+  serve(30s);
+  EXPECT_GT(share("s0"), 0.95);
 }
 
 }  // namespace

@@ -39,9 +39,9 @@ TextRow sickness_lines(const json& servers) {
                       printable(server.at("name")), printable(sickness.at("explanation")),
                       count(sickness, "probation_left_s")));
     } else if (server.value("throttled", false)) {
-      lines.push_back(
-          fmt::format("THROTTLED: {} has lately been short of CPU time, so it serves only as a backup.",
-                      printable(server.at("name"))));
+      lines.push_back(fmt::format(
+          "THROTTLED: {} has lately had too little CPU time or a slow port, so it gets less work.",
+          printable(server.at("name"))));
     }
   }
   return lines;

@@ -8,5 +8,4 @@ namespace pagepool::directory {
 /// does so by swaps, which copy no page. True if it has found more to do, now or later.
 [[nodiscard]] bool even_out_primaries(Round& round);
 
-
 }  // namespace pagepool::directory

@@ -24,15 +24,18 @@ bool give_backup(Round& round, const Replica& backup) {
 /// Starts one more move of each kind with each partner that can take it. False if none could.
 bool shed(Round& round, const ShardEntry& shard, Limit limit) {
   const Usage& usage = shard.server->usage;
-  const size_t most = limit.copies == UINT64_MAX ? SIZE_MAX : static_cast<size_t>(atoi(getenv("MOVES") ? getenv("MOVES") : "1"));
+  // A swap's revocations cross the port too, and go to every client.
+  const bool spares_port = limit.copies != UINT64_MAX;
   bool found = false;
   for (const bool is_primary : {false, true}) {
     const auto has_too_many = [&] {
-      return shard.moves.size() < most && (is_primary ? usage.planned_primaries() > limit.primaries && !getenv("NOSWAP") : usage.planned_copies() > limit.copies);
+      if (!is_primary) return usage.planned_copies() > limit.copies && shard.usage.leaving == 0;
+      return usage.planned_primaries() > limit.primaries && (!spares_port || usage.leaving_primaries == 0);
     };
     if (!has_too_many()) continue;
     for (const Replica& replica : round.mover.replicas_on(shard, is_primary)) {
-      if (has_too_many() && (is_primary ? give_primary(round, replica) : give_backup(round, replica))) found = true;
+      if (has_too_many() && (is_primary ? give_primary(round, replica) : give_backup(round, replica)))
+        found = true;
     }
   }
   return found;

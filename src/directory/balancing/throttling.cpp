@@ -4,7 +4,6 @@
 
 #include "directory/term/probation.h"
 #include "protocol/health_timing.h"
-#include "protocol/levels.h"
 
 namespace pagepool::directory {
 namespace {
@@ -17,26 +16,29 @@ constexpr uint32_t kMoreDenied = 3;
 /// times the median's time, or over this percentage more, is only busy.
 constexpr double kMoreUsed = 1.25;
 constexpr uint32_t kLeastMoreUsed = 5;
+/// A shard that uses or is denied less of its time than this has some to spare. Then there is no hurry, and
+/// the lack must last for so many health rounds, since a hypervisor's share keeps changing.
+constexpr uint32_t kShortOfTime = 75;
+constexpr int kRoundsOfLack = 5;
 /// Fewer have no median to speak of, and the others would get too much more to do.
 constexpr size_t kLeastServers = 4;
 
-/// A port is full if this share of the heartbeats queue, and `kMoreDenied` times the median server's.
-constexpr double kLeastQueued = 0.5;
-/// Reports cover more than one round, so by the last of these they are all from after the last step.
+/// A shard's sample covers a second, so the last of these is from after the last step.
 constexpr uint32_t kRoundsForStep = 2;
-/// Of a thread's time. Beyond it, the queue may be the thread's.
-constexpr double kMostBusy = 0.5;
-/// Accesses a second at the mean server. Fewer fill no port, so moving them would empty none.
-constexpr double kQuiet = 50;
-/// A full port that carries at most this much of the median's work is slow.
-constexpr double kSlow = 0.85;
+/// A full port carries as much as ever when pages are taken away. Below this part, its delay has another
+/// cause.
+constexpr double kStillFull = 0.75;
+/// A full port is slow if it carries this part of the median's messages or bytes, and no more than all of
+/// both.
+constexpr double kSlow = 0.9;
 /// A step takes this part of the copies from a server whose port is slow, and as many primaries.
-constexpr uint64_t kStep = 4;
+constexpr uint64_t kStep = 5;
 /// Clients that wait for each answer give all servers the same work, and their queue stands at the slowest,
 /// however small the difference. So this part is taken on trial, from at most one server in so many. If the
 /// queue stays, the others soon do more.
 constexpr uint64_t kStepOnTrial = 16;
-constexpr size_t kOneOnTrialIn = 8;
+constexpr int64_t kOneOnTrialIn = 8;
+constexpr uint32_t kMostTrials = 4;
 
 CpuShares mean_of_shards(const Watch& watch, const ServerEntry& server) {
   CpuShares sum;
@@ -48,28 +50,12 @@ CpuShares mean_of_shards(const Watch& watch, const ServerEntry& server) {
   return {sum.used / shards, sum.denied / shards};
 }
 
-struct Port {
-  const ServerEntry* server = nullptr;
-  double queued = 0;
-  double messages = 0;
-  double bytes = 0;
-};
+using Shares = std::vector<std::pair<const ServerEntry*, CpuShares>>;
 
-template <typename Item, typename Part>
-Part median_of(std::vector<Item> items, Part Item::*part) {
-  const auto middle = items.begin() + std::ssize(items) / 2;
-  std::ranges::nth_element(items, middle, {}, part);
-  return *middle.*part;
-}
-
-/// The share of its shards' latest heartbeats that have waited in a queue.
-double queued_share(const Watch& watch, const ServerEntry& server) {
-  double sum = 0;
-  for (const ShardEntry* shard : server.members) {
-    const auto& queued = watch.contact(shard->id()).queued;
-    sum += static_cast<double>(queued.count()) / static_cast<double>(queued.size());
-  }
-  return sum / static_cast<double>(server.members.size());
+uint32_t median_of(Shares& shares, uint32_t CpuShares::*part) {
+  const auto middle = shares.begin() + std::ssize(shares) / 2;
+  std::ranges::nth_element(shares, middle, {}, [&](const auto& each) { return each.second.*part; });
+  return middle->second.*part;
 }
 
 }  // namespace
@@ -96,33 +82,47 @@ void Throttling::observe() {
   absl::erase_if(cases_, [&](const auto& listed) {
     const auto& [id, known] = listed;
     const auto server = term_.table.servers().find(id);
-    const bool is_gone = server == term_.table.servers().end() || server->second.record.process != known.process;
+    const bool is_gone =
+        server == term_.table.servers().end() || server->second.record.process != known.process;
     if (is_gone || observed_ >= known.port.until) term_.watch.set_slow(id, false);
-    const Instant forgiven = std::max(known.cpu.until, known.port.until) + kForgivenAfter * health_round_of(term_.settings);
-    return is_gone || (known.queued_rounds == 0 && observed_ > forgiven);
+    const Instant forgiven =
+        std::max(known.cpu.until, known.port.until) + kForgivenAfter * health_round_of(term_.settings);
+    return is_gone || (known.full_rounds == 0 && known.lacking_since == kNever && observed_ > forgiven);
   });
-  std::vector<const ServerEntry*> servers;
+  Shares shares;
   for (const auto& [id, server] : term_.table.servers()) {
-    if (!server.members.empty()) servers.push_back(&server);
+    if (!server.members.empty()) shares.emplace_back(&server, mean_of_shards(term_.watch, server));
   }
   // A new leader knows nothing of those that have yet to report.
-  if (servers.size() < kLeastServers || !term_.watch.has_gathered()) return;
-  std::vector<CpuShares> shares;
-  shares.reserve(servers.size());
-  for (const ServerEntry* server : servers) shares.push_back(mean_of_shards(term_.watch, *server));
+  if (shares.size() < kLeastServers || !term_.watch.has_gathered()) return;
   const CpuShares usual{median_of(shares, &CpuShares::used), median_of(shares, &CpuShares::denied)};
-  for (size_t index = 0; index < servers.size(); ++index) {
-    const CpuShares own = shares[index];
+  for (const auto& [server, own] : shares) {
     const bool is_busy = own.used > kMoreUsed * usual.used && own.used > usual.used + kLeastMoreUsed;
-    if (own.denied >= std::max(usual.denied + kLeastDenied, kMoreDenied * usual.denied) && !is_busy)
-      on_lack(*servers[index], own, usual);
+    const auto is_denied = [&, denied = own.denied](uint32_t least) {
+      return denied >= std::max(usual.denied + least, kMoreDenied * usual.denied) && !is_busy;
+    };
+    if (is_denied(kLeastDenied)) {
+      on_lack(*server, own, usual);
+    } else if (const auto known = cases_.find(server->record.id); known != cases_.end()) {
+      known->second.lacking_since = kNever;
+      // One that hovers at the limit must not take its primaries back and forth.
+      if (observed_ < known->second.cpu.until && is_denied(kLeastDenied / 2))
+        known->second.cpu.extend(observed_, first_probation());
+    }
   }
+}
+
+Duration Throttling::first_probation() const {
+  return health_round_of(term_.settings) * static_cast<int64_t>(probation_after(1));
 }
 
 void Throttling::on_lack(const ServerEntry& server, CpuShares own, CpuShares usual) {
   Case& known = case_of(server);
   known.lacked_cpu = observed_;
-  if (!known.cpu.extend(observed_, health_round_of(term_.settings) * static_cast<int64_t>(probation_after(1)))) return;
+  known.lacking_since = std::min(known.lacking_since, observed_);
+  const bool can_wait = own.used + own.denied < kShortOfTime && observed_ >= known.cpu.until &&
+                        observed_ - known.lacking_since < kRoundsOfLack * health_round_of(term_.settings);
+  if (can_wait || !known.cpu.extend(observed_, first_probation())) return;
   ++findings_;
   term_.outbox.note("server_found_throttled");
   term_.add_event("server_throttled",
@@ -131,68 +131,62 @@ void Throttling::on_lack(const ServerEntry& server, CpuShares own, CpuShares usu
 }
 
 void Throttling::observe_ports() {
-  using OfShard = Loads::OfShard;
-  std::vector<Port> ports;
-  double accesses = 0;
-  for (const auto& [id, server] : term_.table.servers()) {
-    if (const auto known = cases_.find(id); known != cases_.end()) {
-      const uint64_t held = server.usage.primaries + server.usage.copies;
-      known->second.is_shedding = held < std::exchange(known->second.held, held) && term_.watch.is_slow(id);
-    }
-    if (server.members.empty() || server.usage.copies == 0) continue;
-    ports.push_back({&server, queued_share(term_.watch, server), loads_.rate(server, &OfShard::messages), loads_.rate(server, &OfShard::carried)});
-    accesses += loads_.rate(server);
+  const FullPorts full =
+      term_.table.servers().size() < kLeastServers ? FullPorts{} : find_full_ports(term_, loads_);
+  for (auto& [id, known] : cases_) {
+    if (!full.carried.contains(id)) known.full_rounds = 0;
   }
-  if (ports.size() < kLeastServers || term_.format_level() < kLevel7) return;
-  const Port usual{nullptr, median_of(ports, &Port::queued), median_of(ports, &Port::messages), median_of(ports, &Port::bytes)};
-  const bool is_quiet = accesses < kQuiet * static_cast<double>(ports.size()) || usual.messages <= 0 || usual.bytes <= 0;
-  // Copies are not counted as work, and a step must end before its effect shows.
-  const auto may_be_the_cause = [&](const ShardEntry* shard) {
-    return !shard->moves.empty() || shard->repairing > 0 || loads_.of(shard->id()).busy > kMostBusy;
-  };
-  for (const Port& port : ports) {
-    const ServerEntry& server = *port.server;
-    if (port.queued > 0.3 || server.name() == "s0" || server.name() == "s1") fmt::print(stderr, "DBG {} q {:.2f}/{:.2f} m {:.2f} b {:.2f} {} {} moves {}\n", server.name(), port.queued, usual.queued, port.messages / usual.messages, port.bytes / usual.bytes, server.usage.primaries, server.usage.copies, server.members[0]->moves.size());
-    const bool is_full = !is_quiet && port.queued >= std::max(kLeastQueued, kMoreDenied * usual.queued) &&
-                         !lacks_cpu(server) && std::ranges::none_of(server.members, may_be_the_cause);
-    // A port is short of packets or of bytes, and one that carries more of either may only be busy.
-    const double work = is_full ? std::max(port.messages / usual.messages, port.bytes / usual.bytes) : 0;
-    if (!is_full || work > kMoreUsed) {
-      if (cases_.contains(server.record.id)) case_of(server).queued_rounds = 0;
-    } else if (++case_of(server).queued_rounds >= kRoundsForStep) {
-      lower_limit(server, work);
-    }
+  // Servers report at different moments, so while the load rises some seem to lag.
+  const PortLoad before = std::exchange(usual_, full.usual);
+  const PortLoad usual{std::min(before.messages, usual_.messages), std::min(before.bytes, usual_.bytes)};
+  for (const auto& [id, carried] : full.carried) {
+    const ServerEntry& server = term_.table.servers().at(id);
+    if (!lacks_cpu(server)) on_full_port(server, carried, usual);
   }
 }
 
-void Throttling::lower_limit(const ServerEntry& server, double work) {
-  const Instant now = term_.now();
-  Case& known = case_of(server);
-  known.queued_rounds = 0;
-  const auto is_on_trial = [&](const auto& other) {
-    return now < other.second.port.until && !term_.watch.is_slow(other.first);
-  };
-  const size_t most_on_trial = std::max<size_t>(term_.table.servers().size() / kOneOnTrialIn, 1);
-  if (work > kSlow && now >= known.port.until && std::cmp_greater_equal(std::ranges::count_if(cases_, is_on_trial), most_on_trial))
-    return;
-  known.port.extend(now, term_.settings.pin_time);
+void Throttling::on_full_port(const ServerEntry& server, PortLoad carried, PortLoad usual) {
   const Usage& usage = server.usage;
-  const uint64_t step = std::max<uint64_t>(usage.copies / (work > kSlow ? kStepOnTrial : kStep), 1);
+  Case& known = case_of(server);
+  const bool has_limit = term_.now() < known.port.until;
+  if (known.full_rounds++ == 0 && !has_limit) known.capacity = {};
+  known.capacity = {std::max(known.capacity.messages, carried.messages),
+                    std::max(known.capacity.bytes, carried.bytes)};
+  const auto [least, most] = known.capacity.shares_of(usual);
+  const bool is_slow = (least <= kSlow && most <= 1) || term_.watch.is_slow(server.record.id);
+  if (known.full_rounds < kRoundsForStep || most > kMoreUsed ||
+      carried.shares_of(known.capacity).second < kStillFull || (!is_slow && !may_try(known)))
+    return;
+
+  known.full_rounds = 0;
+  known.trials = (known.port.extend(term_.now(), term_.settings.pin_time) ? 0 : known.trials) + 1;
+  const uint64_t step = std::max<uint64_t>(usage.copies / (is_slow ? kStep : kStepOnTrial), 1);
   known.limit = {usage.primaries - std::min(usage.primaries, step), usage.copies - step};
-  known.held = usage.primaries + usage.copies;
   ++findings_;
-  if (work > kSlow || term_.watch.is_slow(server.record.id)) return;
+  if (!is_slow || term_.watch.is_slow(server.record.id)) return;
   term_.watch.set_slow(server.record.id, true);
   term_.outbox.note("slow_port_found");
-  term_.add_event("server_throttled", fmt::format("{} is throttled: its port is full with {:.0f}% of the usual traffic", server.name(), 100 * work));
+  term_.add_event("server_throttled",
+                  fmt::format("{} is throttled: its port is full with {:.0f}% of the usual traffic",
+                              server.name(), 100 * least));
 }
 
-bool Throttling::lacks_cpu(const ServerEntry& server) const { return case_of(server).lacked_cpu == observed_; }
+bool Throttling::may_try(const Case& known) const {
+  if (term_.now() < known.port.until) return known.trials < kMostTrials;
+  const auto is_on_trial = [&](const auto& other) {
+    return term_.now() < other.second.port.until && !term_.watch.is_slow(other.first);
+  };
+  return std::ranges::count_if(cases_, is_on_trial) <
+         std::max<int64_t>(std::ssize(term_.table.servers()) / kOneOnTrialIn, 1);
+}
 
-bool Throttling::is_shedding(const ServerEntry& server) const { return case_of(server).is_shedding; }
+bool Throttling::lacks_cpu(const ServerEntry& server) const {
+  return case_of(server).lacked_cpu == observed_;
+}
 
 bool Throttling::is_throttled(const ServerEntry& server) const {
-  return term_.now() < case_of(server).cpu.until || (!server.members.empty() && term_.watch.is_slow(server.record.id));
+  return term_.now() < case_of(server).cpu.until ||
+         (!server.members.empty() && term_.watch.is_slow(server.record.id));
 }
 
 // A swap copies nothing, and a backup needs little CPU time.

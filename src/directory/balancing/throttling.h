@@ -1,6 +1,6 @@
 #pragma once
 
-#include "directory/balancing/loads.h"
+#include "directory/balancing/ports.h"
 
 namespace pagepool::directory {
 
@@ -21,8 +21,8 @@ struct Probation {
 
 /// Finds the servers that get much less CPU time than the rest, or whose ports carry less, by their own word.
 ///
-/// Such a server is *throttled*, and is to hold less. That keeps both replicas of every page, so it is done on
-/// far less evidence than sickness needs. None of it is committed.
+/// Such a server is *throttled*, and is to hold less. That keeps both replicas of every page, so it is done
+/// on far less evidence than sickness needs. None of it is committed.
 class Throttling {
  public:
   Throttling(Term& term, const Loads& loads) : term_(term), loads_(loads) {}
@@ -33,8 +33,6 @@ class Throttling {
 
   /// As of the last observe().
   [[nodiscard]] bool lacks_cpu(const ServerEntry& server) const;
-  /// It has handed over pages for its port's sake since the health round before.
-  [[nodiscard]] bool is_shedding(const ServerEntry& server) const;
   /// Empty for nearly all. A server may have a limit on trial, and not yet be throttled.
   [[nodiscard]] std::optional<Limit> limit_of(const ServerEntry& server) const;
   [[nodiscard]] bool is_throttled(const ServerEntry& server) const;
@@ -46,22 +44,26 @@ class Throttling {
     uint64_t process = 0;
     Probation cpu;
     Instant lacked_cpu = Instant::min();
+    Instant lacking_since = kNever;
     Probation port;
-    Limit limit;  ///< While `port` lasts.
-    uint32_t queued_rounds = 0;
-    uint64_t held = 0;  ///< Its primaries and its copies, at the last health round.
-    bool is_shedding = false;
+    Limit limit;               ///< While `port` lasts.
+    uint32_t trials = 0;       ///< Steps that it has been given in that time without being found slow.
+    uint32_t full_rounds = 0;  ///< In a row.
+    PortLoad capacity;         ///< The most that it has carried in them.
   };
 
   [[nodiscard]] Case& case_of(const ServerEntry& server);
   [[nodiscard]] const Case& case_of(const ServerEntry& server) const;
+  [[nodiscard]] Duration first_probation() const;
   void on_lack(const ServerEntry& server, CpuShares own, CpuShares usual);
-  void lower_limit(const ServerEntry& server, double work);
+  void on_full_port(const ServerEntry& server, PortLoad carried, PortLoad usual);
+  [[nodiscard]] bool may_try(const Case& known) const;
 
   Term& term_;
   const Loads& loads_;
   absl::btree_map<ServerId, Case> cases_;
   Instant observed_{};
+  PortLoad usual_;  ///< At the last health round.
   uint64_t findings_ = 0;
 };
 
