@@ -60,6 +60,10 @@ class Drainer {
   void start_moves(const ServerEntry& server, Drain& drain);
   [[nodiscard]] std::string_view why_nothing_moves(const ServerEntry& server, const Drain& drain) const;
   [[nodiscard]] bool start_one(const ShardEntry& shard, bool primary, Drain& drain);
+  /// Has the drained shard send some pages in place of the partner that would end last.
+  [[nodiscard]] bool relieve_laggard(const ShardEntry& shard, Drain& drain);
+  [[nodiscard]] bool take_over(const Replica& backup);
+  [[nodiscard]] bool start_move(Replica replica, Drain& drain);
   /// May cut `replica` short, to what there is room for.
   [[nodiscard]] const ShardEntry* find_room(Replica& replica, Drain& drain);
   [[nodiscard]] const ShardEntry* choose_target(const Replica& replica, Drain& drain);
