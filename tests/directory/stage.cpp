@@ -278,10 +278,11 @@ void Stage::sample(FakeShard& shard) {
 
 // As a real shard does, it pays for pages before it sends them.
 bool Stage::can_afford(FakeShard& shard, uint64_t pages) {
-  if (shard.pages_per_second == 0) return true;
+  const auto [less, more] = std::minmax(shard.pages_per_second, shard.most_per_second);
+  const uint64_t rate = less > 0 ? less : more;
+  if (rate == 0) return true;
   shard.paid_to = std::min(shard.paid_to, now);
-  shard.paid_pages +=
-      (now - std::exchange(shard.paid_to, now)) / 1.0s * static_cast<double>(shard.pages_per_second);
+  shard.paid_pages += (now - std::exchange(shard.paid_to, now)) / 1.0s * static_cast<double>(rate);
   if (shard.paid_pages < static_cast<double>(pages)) {
     shard.has_work = true;
     return false;
@@ -293,18 +294,26 @@ bool Stage::can_afford(FakeShard& shard, uint64_t pages) {
 
 void Stage::work(FakeShard& shard) {
   Directory& directory = shard.process->directory;
+  bool is_spent = false;
   for (const auto& [range, run] : shard.runs.entries(kEverything)) {
+    if (is_spent && !run.swaps()) continue;
     if (run.primary != shard.join.shard || (run.condition == Condition::kMerging && run.sources.empty()))
       continue;
-    if (run.target != kNoShard) {
+    if (const auto move = move_of(run); move && !move->swaps && !owners_.at(move->to)->takes_pages) {
+      shard.has_work = true;
+    } else if (run.target != kNoShard) {
       const Range slice = range.clipped_to({range.first, range.first + run.slice});
       const uint64_t pages = run.swaps() ? 0 : written_in(slice);
-      if (pages > 0 && !can_afford(shard, pages)) return;
+      if (pages > 0 && !can_afford(shard, pages)) {
+        is_spent = true;
+        continue;
+      }
       shard.pages_sent += pages;
       copies_moved += slice.size();
       deliver(directory, shard.link, Publish{slice, run.since}, now);
     } else if (run.incoming != kNoShard && owners_.at(run.incoming)->state == FakeShard::State::kRunning) {
-      if (run.backup != kNoShard && !can_afford(shard, written_in(range))) return;
+      is_spent = run.backup != kNoShard && !can_afford(shard, written_in(range));
+      if (is_spent) continue;
       shard.pages_sent += written_in(range);
       copies_moved += range.size();
       deliver(directory, shard.link, Filled{range, run.epoch, owners_.at(run.incoming)->full}, now);

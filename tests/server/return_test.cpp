@@ -397,6 +397,37 @@ TEST_F(Swap, ItWaitsForUnfinishedWritesCopiesNoPageAndKeepsTheOldPrimarysCopy) {
   EXPECT_EQ(shard_.stats().pages_held, 1);
 }
 
+TEST_F(Swap, ItDoesNotWaitBehindAnOlderMoveThatCopies) {
+  constexpr Range kCopied{kRun.first, kRun.first + 4};
+  constexpr Range kSwapped{kCopied.end, kCopied.end + 2};
+  start(pair(kSelf, kSecond, 1));
+  const LinkId client = connect_client(1);
+  for (PageKey key = kCopied.first; key < kSwapped.end; ++key) {
+    Access message = access(Operation::write, 1);
+    message.key = key;
+    message.sequence = 1 + key - kCopied.first;
+    message.checksum = page_checksum(key, filled(1));
+    tell(client, message, filled(1));
+  }
+  confirm_writes(kSecond);
+
+  Placement swap = swapping(kSelf, kSecond);
+  swap.slice = 2;
+  Placement copy = swap;
+  copy.target = kThird;
+  copy.since = Epoch{3};
+  View view{.self = kSelf, .position = {1, 1}, .horizon = copy.since, .newest = kThird};
+  view.runs = {{kCopied, copy}, {kSwapped, swap}};
+  view.newest_client = kNewestClient;
+  Settings settings = kStageSettings;
+  settings.move_slice_pages = swap.slice;
+  view.settings = pool_values(settings);
+  tell(directory(), view);
+  pass(Settings{}.revoke_deadline);
+  confirm_pages(kSecond);
+  EXPECT_EQ(network_.take_one<Publish>(directory()).range, kSwapped);
+}
+
 TEST_F(Swap, ASourceThatMissesItAndIsPromotedAgainWaitsOutItsGrant) {
   start(swapping(kSelf, kSecond));
   confirm_pages(kSecond);

@@ -62,7 +62,9 @@ class Drainer {
   [[nodiscard]] bool start_one(const ShardEntry& shard, bool primary, Drain& drain);
   /// Has the drained shard send some pages in place of the partner that would end last.
   [[nodiscard]] bool relieve_laggard(const ShardEntry& shard, Drain& drain);
-  [[nodiscard]] bool take_over(const Replica& backup);
+  /// Makes the drained shard the primary of one of its backups, so that it can send that.
+  [[nodiscard]] bool take_over(const Replica& backup, Drain& drain);
+  [[nodiscard]] bool has_place(const Replica& replica, Drain& drain);
   [[nodiscard]] bool start_move(Replica replica, Drain& drain);
   /// May cut `replica` short, to what there is room for.
   [[nodiscard]] const ShardEntry* find_room(Replica& replica, Drain& drain);

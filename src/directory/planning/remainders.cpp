@@ -13,7 +13,8 @@ Remainders::Remainders(const Table& table, const ServerEntry& drained, size_t pa
       own_ += range.size();
     });
   }
-  for (const auto& [partner, pages] : left_) mean_ += static_cast<double>(pages) / static_cast<double>(partners);
+  for (const auto& [partner, pages] : left_)
+    mean_ += static_cast<double>(pages) / static_cast<double>(partners);
 }
 
 uint64_t Remainders::of(const ServerEntry& partner) const {

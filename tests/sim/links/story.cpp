@@ -65,31 +65,6 @@ Story onto_eleven_others() {
   return story;
 }
 
-Story onto_many_others(uint32_t slowdown, bool slow_one_sends) {
-  Story story = short_of_cpu(Chore::kDrain, Demand::kThird, 100, 0);
-  story.servers = 24;
-  story.copies = 48'000;
-  story.everywhere = false;
-  story.pages_for_shard = 1U << 25U;
-  story.slowdown = slowdown;
-  story.slow_one_sends = slow_one_sends;
-  return story;
-}
-
-Story like_the_rack() {
-  Story story = short_of_cpu(Chore::kReplace, Demand::kThird, 1000, 0);
-  story.servers = story.shards = 4;
-  story.copies = 100'000;
-  return story;
-}
-
-Story onto_five_others() {
-  Story story = short_of_cpu(Chore::kDrain, Demand::kThird, 500, 0);
-  story.servers = 6;
-  story.copies = 60'000;
-  return story;
-}
-
 }  // namespace
 
 double Story::link() const { return static_cast<double>(port.bits_per_second) / 8 / kPageSize; }
@@ -151,11 +126,6 @@ Story draw_story(uint64_t seed) {
       mostly_writes(Chore::kReplace, 0.29),
       onto_eleven_others(),
       rate_on_saturated_shards(),
-      onto_many_others(1, false),
-      onto_many_others(8, false),
-      onto_many_others(4, true),
-      like_the_rack(),
-      onto_five_others(),
   };
   Random random(seed);
   Story story = kPlots.at((seed - 1) % kPlots.size());

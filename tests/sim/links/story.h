@@ -29,15 +29,12 @@ struct Story {
   uint32_t servers = 0;
   uint32_t shards = 0;
   uint64_t copies = 0;  ///< Written pages on a server.
-  uint64_t pages_for_shard = 1U << 20U;  ///< Of the region, written or not. They make 16 extents.
   bool everywhere =
       false;  ///< Otherwise only pages with a copy on a server that leaves are written and used.
   PortOptions port;
   Duration round_trip{};  ///< The longest on an empty network. Jitter takes up to half off it.
   double ceiling = 0;     ///< The operator's rate, as a share of the link. Zero is none.
   bool pauses_a_sender = false;
-  uint32_t slowdown = 1;        ///< One server's port is so many times as slow as the others.
-  bool slow_one_sends = false;  ///< It is a partner of the drained server.
   /// The share of its time that each server loses in stalls of a few milliseconds, from its start.
   double stolen = 0;
   /// Each server's packets are held up for a few milliseconds now and then, where its shards cannot see it.

@@ -7,6 +7,7 @@
 namespace pagepool::sim {
 namespace {
 
+constexpr uint64_t kPagesForShard = 1U << 20U;
 constexpr uint32_t kClients = 8;
 constexpr Duration kBurst = 20ms;
 constexpr Duration kPause = 300ms;
@@ -19,7 +20,6 @@ Settings settings_of(const Story& story) {
   Settings settings{.clock_drift_percent = 1};
   // The pause is there to test credit, so it must not get the sender evicted.
   if (story.pauses_a_sender) settings.silence += kPause;
-  if (story.pages_for_shard > 1U << 20U) settings.move_slice_pages = atoi(getenv("SL")); // DEBUG
   return settings;
 }
 
@@ -38,7 +38,6 @@ class Study {
     if (story_.chore == Chore::kReplace || story_.chore == Chore::kRebalance) add_server();
     await_servers();
     limit_ports(story_.port);
-    if (story_.slowdown > 1) slow_down(choose_slow());
 
     Findings findings;
     start_load(accesses, pages);
@@ -89,7 +88,7 @@ class Study {
     const std::string name = fmt::format("s{}", pool_.servers().size());
     Computer& computer = pool_.add_computer(name);
     pool_.start(
-        {.server = name, .zone = name, .shards = story_.shards, .capacity_pages = 32 * story_.pages_for_shard},
+        {.server = name, .zone = name, .shards = story_.shards, .capacity_pages = 32 * kPagesForShard},
         computer);
     if (story_.stolen > 0) steal_from(computer);
     if (story_.jitters) disturb(computer);
@@ -117,22 +116,6 @@ class Study {
     for (Server& server : pool_.servers()) server.computer->in = server.computer->out = Port(port);
   }
 
-  /// The first after the drained server that is its partner, or that is not, as the story says.
-  Server& choose_slow() {
-    const ServerEntry& drained = *table().server_named(pool_.servers().front().name());
-    const auto found = std::find_if(pool_.servers().begin() + 1, pool_.servers().end(), [&](const Server& each) {
-      return drained.partners.contains(table().server_named(each.name())->record.id) == story_.slow_one_sends;
-    });
-    POOL_CHECK(found != pool_.servers().end(), "no server can be the slow one");
-    return *found;
-  }
-
-  void slow_down(Server& server) const {
-    const Port slow({story_.port.bits_per_second / story_.slowdown, story_.port.queue_bytes});
-    server.computer->in = slow;
-    if (story_.slow_one_sends) server.computer->out = slow;
-  }
-
   void await_servers() {
     if (story_.measured_at > 0) {
       limit_ports(
@@ -152,7 +135,7 @@ class Study {
       bool opened = false;
       client.post([&] {
         client.call(index == 0 ? RegionVerb::kCreate : RegionVerb::kOpen, "r",
-                    pool_.shards().size() * story_.pages_for_shard,
+                    pool_.shards().size() * kPagesForShard,
                     [&](const CallResult& result) { opened = result.status == Status::ok; });
       });
       await("the region is open", [&] { return opened; });

@@ -30,9 +30,7 @@ std::vector<Time> Tap::ends(Priority priority) const {
   std::vector<Time> ends;
   for (const auto& [port, flow] : ports_.at(raw(priority))) {
     if (port.starts_with("from ") && flow.pages() > 0) ends.push_back(flow.last());
-    if (getenv("PORTS") && flow.pages() > 0) fmt::print("{} {}p {}-{}ms; ", port, flow.pages(), (flow.first() - sent(priority).first()) / 1ms, (flow.last() - sent(priority).first()) / 1ms); // DEBUG
   }
-  if (getenv("PORTS")) { const Flow& f = sent(priority); const auto d = (f.last() - f.first()) / 20; fmt::print("\n"); for (int i = 0; i < 20; ++i) fmt::print("{:.0f} ", f.pages_between(f.first() + i * d, f.first() + (i + 1) * d) / seconds(d)); fmt::print("\n"); } // DEBUG
   std::ranges::sort(ends);
   return ends;
 }
