@@ -16,7 +16,10 @@ class Laggards : public Stage {
     start(servers, {.capacity_pages = 2 * extents * kExtent});
     create("r", servers * extents * kExtent / 2);
     run_for(settings.heartbeat * 2);
-    for (FakeShard& one : shards) one.most_per_second = kSpeed;
+    for (FakeShard& one : shards) {
+      one.most_per_second = kSpeed;
+      one.sending = Bottleneck::kLink;
+    }
   }
   void drain(const std::string& name) {
     admin({{"command", "drain"}, {"server", name}, {"rate", 100 * kSpeed * kPageSize}});
@@ -64,9 +67,45 @@ TEST_F(Laggards, ASlowReceiverDoesNotGatherTheSendersMoves) {
   shard("s23").takes_pages = false;
   const uint64_t before = server("s23").usage.copies;
   drain("s0");
-  run_for(10s);
-  EXPECT_LE(server("s23").usage.copies - before, 3 * kExtent);
-  EXPECT_EQ(server("s0").usage.copies, server("s23").usage.copies - before);
+  uint64_t most = 0;
+  run_until([&] {
+    most = std::max(most, server("s23").usage.copies - before);
+    return server("s0").usage.copies == 0;
+  });
+  EXPECT_GT(most, 0);
+  EXPECT_LE(most, 3 * kExtent);
+}
+
+TEST_F(Laggards, MovesThatCrawlAtTheEndAreBegunAgainByTheDrainedServer) {
+  start_with(8, 256);
+  shard("s1").most_per_second = kSpeed / 1000;
+  EXPECT_LT(time_to_drain(), 2);
+}
+
+TEST_F(Laggards, ButNotThoseThatARateHoldsBack) {
+  start_with(8, 64);
+  drain("s0");
+  const Usage& usage = server("s0").usage;
+  run_until([&] { return usage.leaving == usage.copies; });
+  for (FakeShard& one : shards) one.sending = Bottleneck::kCeiling;
+  copying = false;
+  run_for(100ms);
+  const auto [range, move] = table().moves().entries(kEverything).at(0);
+  run_for(5s);
+  EXPECT_EQ(table().moves().find(range.first)->value, move);
+}
+
+TEST_F(Laggards, ThePartnersOfAReplacedServerEndTogether) {
+  start_with(8, 256);
+  add_server("new", {.capacity_pages = 512 * kExtent});
+  run_for(1s);
+  admin({{"command", "drain"}, {"server", "s0"}, {"replacement", "new"}});
+  const ShardEntry& shard = *server("s0").members.front();
+  run_until([&] { return shard.usage.copies - shard.usage.primaries <= 32 * kExtent; });
+  for (const auto& [id, partner] : table().shards()) {
+    if (partner.server->name() == "s0" || partner.server->name() == "new") continue;
+    EXPECT_TRUE(partner.idle.contains(shard.id())) << partner.server->name();
+  }
 }
 
 }  // namespace

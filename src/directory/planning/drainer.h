@@ -2,8 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "directory/planning/drain_forecast.h"
-#include "directory/planning/move_planner.h"
+#include "directory/planning/laggards.h"
 
 namespace pagepool::directory {
 
@@ -39,6 +38,8 @@ class Drainer {
     /// Also those that have sent all they had, and so are partners no longer. Not those that have failed.
     absl::btree_set<ServerId> partners;
     absl::flat_hash_map<ShardId, uint64_t> shared;  ///< The most pages that each shard has had with it.
+    Crawl crawl;
+    absl::btree_map<ServerId, uint64_t> slow;  ///< The servers of moves that crawled, with no allowance.
     bool lacks_zone = false;  ///< The only places for some copy are in the zone of its page's other copy.
   };
 
@@ -60,6 +61,10 @@ class Drainer {
   void start_moves(const ServerEntry& server, Drain& drain);
   [[nodiscard]] std::string_view why_nothing_moves(const ServerEntry& server, const Drain& drain) const;
   [[nodiscard]] bool start_one(const ShardEntry& shard, bool primary, Drain& drain);
+  /// Cancels the moves that are left, for the drained server to send to others.
+  void give_up_crawling_moves(const ServerEntry& server, Drain& drain);
+  /// Whether the drained server may send the replica, though its partner would usually do so.
+  [[nodiscard]] bool may_relieve(const Replica& replica) const;
   /// Has the drained shard send some pages in place of the partner that would end last.
   [[nodiscard]] bool relieve_laggard(const ShardEntry& shard, Drain& drain);
   /// Makes the drained shard the primary of one of its backups, so that it can send that.
