@@ -78,8 +78,8 @@ TEST_F(Laggards, ASlowReceiverDoesNotGatherTheSendersMoves) {
 
 TEST_F(Laggards, MovesThatCrawlAtTheEndAreBegunAgainByTheDrainedServer) {
   start_with(8, 256);
-  shard("s1").most_per_second = kSpeed / 1000;
-  EXPECT_LT(time_to_drain(), 2);
+  shard("s1").most_per_second = kSpeed / 1000;  // One move would take 27 times that.
+  EXPECT_LT(time_to_drain(), 3);
 }
 
 TEST_F(Laggards, ButNotThoseThatARateHoldsBack) {

@@ -3,6 +3,9 @@
 namespace pagepool::directory {
 namespace {
 
+/// Of what the average partner has left. The drained server has a part in every access to its pages, so it
+/// keeps its link clear unless a partner is this far behind. See journal/ending-together.md.
+constexpr double kLag = 2;
 /// Of the speed that the average partner had at the peak, which the drained server is sure to match.
 constexpr double kCrawl = 0.75;
 
@@ -34,8 +37,8 @@ uint64_t Remainders::of(const ServerEntry& partner) const {
   return found != left_.end() ? found->second : 0;
 }
 
-bool Remainders::lags(const ServerEntry& partner, double times, uint64_t pages) const {
-  return static_cast<double>(of(partner)) > times * mean_ && of(partner) > own_ + pages;
+bool Remainders::lags(const ServerEntry& partner, uint64_t pages) const {
+  return static_cast<double>(of(partner)) > kLag * mean_ && of(partner) > own_ + pages;
 }
 
 bool is_held_back(const Term& term, const ShardEntry& sender) {

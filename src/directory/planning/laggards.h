@@ -14,9 +14,9 @@ class Remainders {
   Remainders(const Table& table, const ServerEntry& drained, size_t partners);
 
   [[nodiscard]] uint64_t of(const ServerEntry& partner) const;
-  /// Whether `partner` has over `times` the mean left, and would end after the drained server even if that
+  /// Whether `partner` has far more left than the others, and would end after the drained server even if that
   /// took `pages` of them.
-  [[nodiscard]] bool lags(const ServerEntry& partner, double times, uint64_t pages) const;
+  [[nodiscard]] bool lags(const ServerEntry& partner, uint64_t pages) const;
 
  private:
   absl::btree_map<ServerId, uint64_t> left_;
