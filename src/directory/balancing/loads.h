@@ -18,10 +18,12 @@ class Loads {
     uint64_t counted = 0;
     Instant counted_at{};
     double rate = 0;
-    double busy = 0;      ///< The share of its time for which its thread has work.
-    double carried = 0;   ///< Bytes a second.
+    double busy = 0;     ///< The share of its time for which its thread has work.
+    double carried = 0;  ///< Bytes a second.
+    // These three are of its last sample alone.
     double messages = 0;  ///< That it receives in a second.
-    Duration queue{};     ///< As in its last sample, and not smoothed.
+    double bytes = 0;     ///< As `carried`.
+    Duration queue{};
     Rates extents;
     Rates hot_pages;
   };

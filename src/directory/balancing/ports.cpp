@@ -28,7 +28,7 @@ Duration queue_at(const Loads& loads, const ServerEntry& server) {
 }  // namespace
 
 FullPorts find_full_ports(const Term& term, const Loads& loads) {
-  if (term.format_level() < kLevel7 || term.now() < term.watch.began() + Loads::kLag) return {};
+  if (term.format_level() < kLevel7) return {};
   std::vector<const ServerEntry*> servers;
   std::vector<Duration> queues;
   std::vector<double> messages;
@@ -39,7 +39,7 @@ FullPorts find_full_ports(const Term& term, const Loads& loads) {
     servers.push_back(&server);
     queues.push_back(queue_at(loads, server));
     messages.push_back(loads.rate(server, &Loads::OfShard::messages));
-    bytes.push_back(loads.rate(server, &Loads::OfShard::carried));
+    bytes.push_back(loads.rate(server, &Loads::OfShard::bytes));
     accesses += loads.rate(server);
   }
   if (accesses <= kQuiet * static_cast<double>(servers.size())) return {};
