@@ -180,6 +180,14 @@ TEST_F(SlowPorts, EqualOnesAtTheirPeakCostOneServerAFewPages) {
   }
 }
 
+TEST_F(SlowPorts, NothingIsMovedOnTrialWhileRebalancingIsOff) {
+  admin({{"command", "rebalance"}, {"enabled", false}});
+  far = {"s0"};
+  const uint64_t index = table().totals().index;
+  serve(20s);
+  EXPECT_EQ(table().totals().index, index);
+}
+
 TEST_F(SlowPorts, ADelayThatIsNoQueueDoesNotEmptyAServer) {
   far = {"s0"};
   serve(2min);

@@ -172,6 +172,7 @@ void Throttling::on_full_port(const ServerEntry& server, PortLoad carried, PortL
 }
 
 bool Throttling::may_try(const Case& known) const {
+  if (!term_.table.rebalance().enabled || term_.table.rebalance().paused) return false;
   if (term_.now() < known.port.until) return known.trials < kMostTrials;
   const auto is_on_trial = [&](const auto& other) {
     return term_.now() < other.second.port.until && !term_.watch.is_slow(other.first);
