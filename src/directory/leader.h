@@ -68,7 +68,6 @@ class Leader {
   AgentKeys agents_{term_.outbox};
   Admin admin_;
   Trigger vouching_;
-  bool is_vouched_ = false;  ///< As of the last tick.
   /// An answer takes a commit. While pages move these wait to share the beat's, which theirs would delay.
   std::vector<std::pair<LinkId, AdminCall>> calls_;
   /// Why to halt, once the commit with this number shows that we are not merely a deposed leader.

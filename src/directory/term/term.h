@@ -56,6 +56,8 @@ class Term {
     return server.is_draining() && !server.record.drain.until_restart;
   }
 
+  [[nodiscard]] bool is_vouched() const { return watch.is_vouched(table, log_.vouchers()); }
+
   /// What to wait for: the settings, or longer ones that someone may still go by.
   [[nodiscard]] LeaseLengths longest() const;
 
