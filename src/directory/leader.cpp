@@ -131,13 +131,7 @@ void Leader::store_vouching() {
   // An image that nobody has joined again would otherwise pass its word on to a standby that they do reach.
   const bool is_heard = !term_.watch.has_gathered() || planner_.health.reports().hears_half();
   log_.writer().set_vouched(is_heard && term_.is_vouched());
-  // A shard that is away may come back with any mark since the last that it vouched for.
-  const auto is_away = [fate = term_.fates()](const auto& listed) {
-    return listed.second.evicted() && fate(listed.first) == transition::Fate::kAway;
-  };
-  const Contact* last = term_.watch.last_to_vouch();
-  if (last != nullptr && std::ranges::none_of(term_.table.shards(), is_away))
-    log_.writer().on_vouched(last->vouched);
+  marks_.run();
 }
 
 std::string Leader::status() const {

@@ -154,6 +154,120 @@ TEST_F(LeadersImage, LetsThemGoOnceNobodyIsAway) {
   EXPECT_LT(table().marks().in_order().size(), Marks::kKept + 50);
 }
 
+/// s0 and s1 have every page and are away, so nothing is repaired.
+class LongAbsence : public Stage {
+ protected:
+  void SetUp() override {
+    start(2);
+    create("r", 4096);
+    ASSERT_EQ(admin({{"command", "rebalance"}, {"enabled", false}})["ok"], true);
+    for (const char* name : {"s2", "s3", "s4"}) add_server(name);
+    run_for(1s);
+    copying = false;
+  }
+
+  void leave(const char* name) { set_state(name, FakeShard::State::kPaused); }
+  bool comes_back(const char* name) {
+    set_state(name, FakeShard::State::kRunning);
+    run_for(5s);
+    return shard(name).process != nullptr && table().member(shard(name).join.shard) != nullptr &&
+           shard(name).join.position.index + 10 > table().position().index;
+  }
+  /// Each has a mark. `between` runs after every 16th.
+  void commit(
+      size_t count, const std::function<void()>& between = [] {}) {
+    const LinkId link = leader().connect(Role::kOperator, now);
+    for (size_t done = 0; done < count; ++done) {
+      const Json call{{"command", "rebalance"}, {"enabled", false}, {"rate", 1'000'000 + done}};
+      ask<AdminReply>(link, AdminCall{call.dump()});
+      if (done % 16 == 0) between();
+    }
+  }
+  /// Whether the leader takes a Join at that position.
+  bool takes(const char* name, Position position) {
+    Join join = shard(name).join;
+    join.position = position;
+    const LinkId link = leader().connect(Role::kServer, now);
+    FakeProcess& asked = leader();
+    deliver(asked.directory, link, join, now);
+    run_for(100ms);
+    return !asked.network.take<View>(link).empty() || !asked.network.take<Evicted>(link).empty();
+  }
+};
+
+TEST_F(LongAbsence, ItsMarksOutlastAnyNumberOfCommits) {
+  for (const char* name : {"s0", "s1"}) leave(name);
+  FakeProcess& image = leader();
+  commit(Marks::kMost + 100);
+  EXPECT_LT(table().marks().in_order().size(), 3 * Marks::kKept);
+  EXPECT_FALSE(takes("s0", of_another_history(shard("s0").join.position)));
+  EXPECT_TRUE(image.directory.halted().has_value());
+}
+
+TEST_F(LongAbsence, AShardThatWentOnLongerInALostHistoryWaits) {
+  for (const char* name : {"s0", "s1"}) leave(name);
+  commit(2 * Marks::kKept);
+  const Position middle = table().position();
+  commit(3 * Marks::kKept);
+  kill_leader();
+  EXPECT_FALSE(takes("s0", of_another_history(middle)));
+  EXPECT_THAT(admin({{"command", "events"}}).dump(), HasSubstr("declare-current s0"));
+  ASSERT_EQ(admin({{"command", "declare_current"}, {"server", "s0"}})["ok"], true);
+  EXPECT_TRUE(takes("s0", middle));
+}
+
+TEST_F(LongAbsence, ThoseThatLeaveAtAnyTimeComeBackUnderAnyLeader) {
+  leave("s0");
+  commit(3 * Marks::kKept);
+  leave("s1");
+  commit(3 * Marks::kKept);
+  kill_leader();
+  commit(3 * Marks::kKept);
+  ASSERT_LT(table().marks().in_order().size(), 3 * Marks::kKept);
+  EXPECT_TRUE(comes_back("s1"));
+  EXPECT_TRUE(comes_back("s0"));
+}
+
+TEST_F(LongAbsence, MembersThatMayNotBeEvictedHoldNoLaterMarks) {
+  for (const char* name : {"s0", "s1"}) leave(name);
+  step();
+  for (const char* name : {"s2", "s3", "s4"}) leader().network.close(shard(name).link);
+  commit(6 * Marks::kKept);
+  ASSERT_EQ(evictions(), 0);
+  EXPECT_LT(table().marks().in_order().size(), 4 * Marks::kKept);
+  EXPECT_TRUE(comes_back("s0"));
+}
+
+TEST_F(LongAbsence, TheOldestStayWhileLinksKeepBreaking) {
+  for (const char* name : {"s0", "s1"}) leave(name);
+  FakeProcess& image = leader();
+  commit(Marks::kMost + 100,
+         [&] { deliver(image.directory, image.connect(Role::kServer, now), shard("s2").join, now); });
+  EXPECT_GT(table().marks().in_order().size(), Marks::kMost / 2);
+  EXPECT_FALSE(takes("s0", of_another_history(shard("s0").join.position)));
+  EXPECT_TRUE(image.directory.halted().has_value());
+}
+
+TEST(KeptMarks, AGapHasOnlyTheIndexesThatWereForgotten) {
+  Marks marks;
+  for (uint32_t index = 10; index <= 100; index += 10) marks.take({index, index, 0});
+  const auto gaps = [&] {
+    std::vector<uint64_t> starts;
+    for (uint64_t index = 10; index <= 100; index += 10) {
+      if (marks.is_in_gap({1, index + 9, 1})) starts.push_back(index);
+    }
+    return starts;
+  };
+  marks.forget({21, 49});
+  marks.forget({60, 80});
+  EXPECT_THAT(gaps(), ElementsAre(30, 60, 70));
+  EXPECT_TRUE(marks.agree_with({1, 30, 1}));
+  EXPECT_FALSE(marks.agree_with({1, 40, 1}));
+  marks.forget({40, 60});
+  EXPECT_THAT(gaps(), ElementsAre(30, 40, 50, 60, 70));
+  EXPECT_EQ(marks.in_order().size(), 6);
+}
+
 TEST(KeptMarks, GoOnlyOnceAMemberHasVouchedForLaterOnes) {
   Marks marks;
   uint32_t index = 1;

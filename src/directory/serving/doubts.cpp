@@ -39,7 +39,8 @@ std::vector<std::string> doubted_servers(const Term& term) {
 }
 
 void declare_current(Term& term, const ServerEntry& server) {
-  bool is_news = false;
+  const auto unchecked = term.unchecked_servers.find(server.record.id);
+  bool is_news = unchecked != term.unchecked_servers.end() && !std::exchange(unchecked->second, true);
   for (const ShardEntry* shard : std::vector(server.evicted)) {
     if (term.fates()(shard->id()) != Fate::kDoubted) continue;
     ShardRecord record = shard->record;

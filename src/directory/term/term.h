@@ -50,6 +50,8 @@ class Term {
   StopCall stop_call;
   /// The servers that may be in virtual machines and were given no zone, by their last Joins.
   absl::btree_set<ServerId> guests_without_zones;
+  /// The servers that have come with a position in a gap of the marks, and whether each is declared current.
+  absl::btree_map<ServerId, bool> unchecked_servers;
 
   /// Whether it is drained until an operator says otherwise.
   [[nodiscard]] bool stays_drained(const ServerEntry& server) const {
