@@ -70,6 +70,21 @@ TEST_F(LeadersImage, HaltsAtSuchALineToo) {
   expect_halt();
 }
 
+TEST_F(LeadersImage, HaltsBeforeItsNextCommitIfItsHypervisorTellsIt) {
+  uint64_t counter = 7;
+  FakeProcess& image = leader();
+  image.directory.set_generation(Generation(counter));
+  run_for(1s);
+  const LinkId link = image.connect(Role::kOperator, now);
+  const uint64_t commits = image.directory.counters().commits;
+  ++counter;
+  deliver(image.directory, link, AdminCall{R"({"command": "rebalance", "enabled": false})"}, now);
+  EXPECT_THAT(image.directory.halted().value_or(""), HasSubstr("resumed a snapshot"));
+  run_for(2s);
+  EXPECT_EQ(image.directory.counters().commits, commits);
+  EXPECT_TRUE(table().rebalance().enabled);
+}
+
 TEST_F(LeadersImage, DisownsAClientOfTheOtherHistory) {
   const auto enrolled = await<Enrolled>(begin_enrolling(7));
   const Bookmark seen{enrolled.at.life, of_another_history(enrolled.at.position)};

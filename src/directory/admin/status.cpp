@@ -39,8 +39,9 @@ Json awaited_servers(const Term& term) {
   const transition::Fates fate = term.fates();
   absl::btree_set<std::string> names;
   const auto add_if_away = [&](ShardId shard) {
-    if (term.table.shards().contains(shard) &&
-        (fate(shard) == transition::Fate::kAway || fate(shard) == transition::Fate::kOld))
+    if (!term.table.shards().contains(shard)) return;
+    if (fate(shard) == transition::Fate::kAway ||
+        (fate(shard) == transition::Fate::kOld && term.table.shard(shard).record.is_old))
       names.insert(term.table.shard(shard).server->name());
   };
   absl::btree_set<ShardId> short_of_backups;
@@ -129,15 +130,18 @@ Json servers_that_report(const Term& term, bool Keeping::*trouble) {
   return names;
 }
 
+Json members_among(const Term& term, const absl::btree_set<ServerId>& servers) {
+  Json names = Json::array();
+  for (const auto& [id, server] : term.table.servers()) {
+    if (!server.members.empty() && servers.contains(id)) names.push_back(server.name());
+  }
+  return names;
+}
+
 /// They joined before the pool required zones. Only from level 7 on is it sure that an operator has said no.
 Json servers_without_zones(const Term& term) {
   const bool needs_zones = term.settings.require_zones || term.format_level() < kLevel7;
-  Json names = Json::array();
-  for (const auto& [id, server] : term.table.servers()) {
-    if (needs_zones && !server.members.empty() && term.guests_without_zones.contains(id))
-      names.push_back(server.name());
-  }
-  return names;
+  return needs_zones ? members_among(term, term.guests_without_zones) : Json::array();
 }
 
 }  // namespace
@@ -146,39 +150,41 @@ Json Admin::status(uint64_t roll_call) const {
   const Table& table = term_.table;
   const Json unconfirmed = unconfirmed_servers(roll_call);
   const std::string alert = planner_.health.alert();
-  Json status{{"ok", true},
-              {"leader", leader_name_},
-              {"leads", true},
-              {"pages", table.pages()},
-              {"free_bytes", free_bytes()},
-              {"pages_short_of_copies", table.damaged_pages() + table.copies_on_evicted_shards()},
-              {"pages_in_one_zone", pages_in_one_zone(table)},
-              {"pages_in_one_zone_unasked", pages_in_one_zone_unasked(term_)},
-              {"zone_bound_servers", zone_bound_servers(term_)},
-              {"reserve_missing_bytes", reserve_missing_bytes(term_)},
-              {"roll_call", roll_call},
-              {"grace_ms", term_.settings.grace() / 1ms},
-              {"unconfirmed_servers", unconfirmed},
-              {"sick_servers", Json::array()},
-              {"missing_servers", Json::array()},
-              {"servers_with_old_keys", servers_with_old_keys()},
-              {"agents_with_old_keys", agents_with_old_keys()},
-              {"servers_with_deleted_memory", servers_that_report(term_, &Keeping::is_deleted)},
-              {"servers_with_foreign_files", servers_that_report(term_, &Keeping::has_foreign_file)},
+  Json status{
+      {"ok", true},
+      {"leader", leader_name_},
+      {"leads", true},
+      {"pages", table.pages()},
+      {"free_bytes", free_bytes()},
+      {"pages_short_of_copies", table.damaged_pages() + table.copies_on_evicted_shards()},
+      {"pages_in_one_zone", pages_in_one_zone(table)},
+      {"pages_in_one_zone_unasked", pages_in_one_zone_unasked(term_)},
+      {"zone_bound_servers", zone_bound_servers(term_)},
+      {"reserve_missing_bytes", reserve_missing_bytes(term_)},
+      {"roll_call", roll_call},
+      {"grace_ms", term_.settings.grace() / 1ms},
+      {"unconfirmed_servers", unconfirmed},
+      {"sick_servers", Json::array()},
+      {"missing_servers", Json::array()},
+      {"servers_with_old_keys", servers_with_old_keys()},
+      {"agents_with_old_keys", agents_with_old_keys()},
+      {"servers_with_deleted_memory", servers_that_report(term_, &Keeping::is_deleted)},
+      {"servers_with_foreign_files", servers_that_report(term_, &Keeping::has_foreign_file)},
               {"servers_without_zones", servers_without_zones(term_)},
-              {"servers_short_of_memory", servers_short_of_memory(table)},
-              {"bare_metal", term_.settings.bare_metal},
-              {"evictions_stopped", alert.empty() ? Json() : Json(alert)},
-              {"regions", table.regions().size()},
-              {"hosts", table.clients().size()},
-              {"hosts_limit", ClientService::kMostClients},
-              {"evictions", table.totals().evictions},
-              {"table_runs", table.runs().size()},
-              {"table_index", table.totals().index},
-              {"format", describe_format()},
-              {"rebalance", describe_rebalancing()},
-              {"servers", Json::array()},
-              {"p99", Json::array()}};
+      {"servers_without_vmclock", members_among(term_, term_.guests_without_counters)},
+      {"servers_short_of_memory", servers_short_of_memory(table)},
+      {"bare_metal", term_.settings.bare_metal},
+      {"evictions_stopped", alert.empty() ? Json() : Json(alert)},
+      {"regions", table.regions().size()},
+      {"hosts", table.clients().size()},
+      {"hosts_limit", ClientService::kMostClients},
+      {"evictions", table.totals().evictions},
+      {"table_runs", table.runs().size()},
+      {"table_index", table.totals().index},
+      {"format", describe_format()},
+      {"rebalance", describe_rebalancing()},
+      {"servers", Json::array()},
+      {"p99", Json::array()}};
   add_troubled(status, table, "unavailable", unavailable_by_region(term_));
   status["awaited_servers"] = status["pages_unavailable"] > 0 ? awaited_servers(term_) : Json::array();
   status["doubted_servers"] = doubted_servers(term_);

@@ -6,7 +6,7 @@
 
 namespace pagepool::directory {
 
-/// Sets `may_be_old` and `is_old` of `former`, whose copies the joining shard has.
+/// Sets `may_be_old`, `was_resumed` and `is_old` of `former`, whose copies the joining shard has.
 void note_freshness(ShardRecord& former, const Join& join, const Term& term);
 /// Whether the Join has fewer heartbeats than a leader has heard from that member. Then it has been
 /// overtaken, or is from an old image of its machine.

@@ -50,6 +50,7 @@ class Term {
   StopCall stop_call;
   /// The servers that may be in virtual machines and were given no zone, by their last Joins.
   absl::btree_set<ServerId> guests_without_zones;
+  absl::btree_set<ServerId> guests_without_counters;  ///< Likewise, those that are told of no resumption.
   /// The servers that have come with a position in a gap of the marks, and whether each is declared current.
   absl::btree_map<ServerId, bool> unchecked_servers;
 

@@ -1,6 +1,7 @@
 """A machine goes back to a snapshot in which its server or its directory was running."""
 
 import re
+import signal
 
 from tests.faults.harness import etcd
 from tests.faults.harness.image import Image
@@ -58,6 +59,48 @@ def young_image_resumed(trial: Trial) -> None:
     server.resume()
     trial.sweep()
     await_leaving(server)
+    trial.finish()
+
+
+def told_image_beside_a_kill(trial: Trial) -> None:
+    """A backup goes back by one write as its primary is killed, so only its hypervisor can tell it."""
+    pool = trial.start(Shape(servers=2, shards=1, memory=("16MiB",) * 2, pages=1, has_vmclocks=True,
+                             settings={"heartbeat": "1s", "silence": "4s"}))
+    require(pool.status()["servers_without_vmclock"] == [], "a server has not found its counter")
+    primary, backup = (pool[pool.locate(0)[role]] for role in ("primary", "backup"))
+    image_from_before(trial, backup, sweeps=1).put_back()
+    pool.vmclocks[backup.name].count_resumption()
+    primary.kill_process()
+    backup.resume()
+    wait_for("the page to be withheld or served", lambda: pool.state_of(primary.name) == "down")
+    trial.sweep(timeout_ms=500, all_ok=False)
+    primary.start()
+    trial.finish()
+
+
+def every_machine_saved_and_resumed(trial: Trial) -> None:
+    """Nothing is lost, but any two images may lack the same write, so that takes an operator's word."""
+    pool = trial.start(Shape(servers=2, memory=("64MiB",) * 2, has_vmclocks=True))
+    restarted = [pool[name] for directory in DIRECTORIES for name in (f"etcd-{directory}", directory)]
+    for process in restarted:
+        process.meant_to_run = False
+    for name in pool.servers:
+        pool[name].pause()
+    for vmclock in pool.vmclocks.values():
+        vmclock.count_resumption()
+    for name in pool.servers:
+        pool[name].resume()
+    for process in restarted:
+        # The units start a directory again after any code but 1.
+        code = process.finish(terminate=False)
+        require(code == -signal.SIGKILL or code > 1, f"{process.name} exited with {code}")
+    for process in restarted:
+        process.start()
+    wait_for("both servers to be back", lambda: (status := pool.status())["doubted_servers"]
+             and not status["missing_servers"] and status["evictions"] == 2)
+    require(pool.status()["pages_unavailable"] == pool.shape.pages, "two images are served")
+    for name in pool.servers:
+        pool.command("declare-current", name)
     trial.finish()
 
 
