@@ -8,4 +8,7 @@
 
 **Test.** `Stage.TwoImagesThatAreKnownToBeOldDoNotVouchForEachOther`.
 
-**Cost.** A field in `ShardRecord`, at level 7. If a running snapshot has been found out and its partner is lost, its pages can only be given up.
+**It came back.** A later tester found that this script still failed. The leader only closed the images' `Join`s, and left them to a failure detector that heard nobody, so they stayed members and served. It now answers with its count, and a shard that still has fewer leaves:
+`JoinThatIsBehind.IsToldTheCount`, and `RunningImage.LeavesIfTheLeaderHasHeardMoreHeartbeatsThanItHasHad`.
+
+**Cost.** A message, and a field in `ShardRecord`, at level 7. If a running snapshot has been found out and its partner is lost, its pages can only be given up.

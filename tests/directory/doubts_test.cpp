@@ -220,6 +220,10 @@ class JoinThatIsBehind : public Stage {
 
 TEST_F(JoinThatIsBehind, EvictsNoHealthyServer) { expect_only_its_link_to_close(shard("s0").join); }
 
+TEST_F(JoinThatIsBehind, IsToldTheCount) {
+  EXPECT_EQ(ask<HeardMore>(leader().connect(Role::kServer, now), shard("s0").join).heartbeats, 10);
+}
+
 TEST_F(JoinThatIsBehind, IsNotGivenAnIdThatHasWorked) {
   Join first = shard("s0").join;
   first.shard = kNoShard;

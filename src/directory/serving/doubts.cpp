@@ -28,9 +28,13 @@ void note_freshness(ShardRecord& former, const Join& join, const Term& term) {
   former.may_be_old = former.is_old || former.was_resumed || freshness != Freshness::kCurrent;
 }
 
+uint64_t heartbeats_of(const Term& term, const ShardEntry& member) {
+  return std::max(member.record.heartbeats, term.watch.contact(member.id()).heartbeats);
+}
+
 bool is_behind(const Term& term, const ShardEntry& member, const Join& join) {
   const uint64_t remembered = join.shard == member.id() ? join.heartbeats : 0;
-  return remembered < std::max(member.record.heartbeats, term.watch.contact(member.id()).heartbeats);
+  return remembered < heartbeats_of(term, member);
 }
 
 // It asks the repair rule itself, so that nobody is advised to give a word that would change nothing.
