@@ -57,6 +57,17 @@ TEST_F(Heartbeats, APartnerIsSuspectedAtTheFirstHeartbeatAfterAWholeSilenceAndUn
   EXPECT_TRUE(beat_for(kStageSettings.heartbeat, [] {}).suspects.empty());
 }
 
+TEST_F(Heartbeats, ClientsHearWhetherTheyAllWaitInAQueue) {
+  const LinkId client = connect_client(1);
+  for (const bool queued : {false, true, false}) {
+    beat_for(1s, [&] { answer_heartbeats(queued ? 30ms : 0ms); });
+    tell(client, Renew{.sent = now_, .lease_end = now_ + kStageSettings.host_lease});
+    EXPECT_EQ(network_.take<Renewed>(client).back().message.port_has_queue, queued);
+    tell(client, Access{.key = page_key(99, 0), .lease_end = now_ + kStageSettings.host_lease});
+    EXPECT_EQ(answer(client).port_has_queue, queued);
+  }
+}
+
 TEST_F(Heartbeats, AShardThatWasItselfStoppedSuspectsNobody) {
   answer_heartbeats();
   pass(1s);

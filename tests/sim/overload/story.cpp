@@ -46,6 +46,8 @@ Story draw_story(uint64_t seed, uint32_t servers) {
       // Calls time out at the slow ports, and are made again.
       Story{
           .limit = Limit::kPackets, .servers = 16, .machines = 64, .guests = 2, .load = 0.8, .slow_ports = 2},
+      // The same ports, and no agents.
+      Story{.limit = Limit::kPackets, .servers = 12, .machines = 32, .timeout = 3s, .load = 3},
   };
   Story story;
   if (seed <= kFixed.size()) {
