@@ -91,7 +91,9 @@ class Transfer {
   std::deque<uint32_t> credits_;  ///< Each is good for one chunk.
   bool turned_down_ = false;      ///< Until a chunk is stored, it sends one at a time.
   bool setback_ = false;
-  bool at_ceiling_ = false;  ///< In this turn.
+  bool has_begun_ = false;
+  Exchanges::Place beginning_;
+  bool waits_ = false;  ///< In this turn, for its rate or for its place.
   std::vector<Range> unmended_;
   Instant resume_at_;
   Instant last_progress_{};
@@ -143,6 +145,8 @@ class Transfers {
   [[nodiscard]] bool may_send_damaged(Transfer& transfer, PageKey key);
   void send_versions(Transfer& transfer, LinkId link, Range range);
   void ask_for_credit();
+  /// Dials its link, once the server has a place for that. False if it must wait.
+  [[nodiscard]] bool begin(Transfer& transfer);
   [[nodiscard]] bool wants_credit(Transfer& transfer);
   /// False if the budget lets no other transfer ask either.
   [[nodiscard]] bool ask(Transfer& transfer);

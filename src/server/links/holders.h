@@ -53,6 +53,7 @@ class Holders {
   struct Unanswered {
     LinkId link{};
     Instant awaited_until{};
+    Exchanges::Place place;
   };
   struct Revocation {
     absl::btree_set<LinkId> awaited;
@@ -73,8 +74,7 @@ class Holders {
   absl::btree_map<PageKey, absl::btree_set<LinkId>> by_extent_;
   absl::btree_map<RevocationId, Revocation> revocations_;
   std::deque<Broadcast> broadcasts_;
-  /// All shards of a drained server revoke at once, and their holders would fill its port. So answers set the
-  /// pace.
+  /// Answers set the pace. Each of these also has a place in the window that the server's shards share.
   std::array<Unanswered, 2> unanswered_{};
   RangeMap<bool> revoked_ahead_;  ///< Granted to nobody until the drain ends or pauses.
   std::deque<Mapping> news_;      ///< The last few announcements.

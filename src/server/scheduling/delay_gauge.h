@@ -25,6 +25,7 @@ class DelayGauge {
   /// The delay that copies do not cause. It rises only when cutting them has not removed a delay, or a queue
   /// that grew slowly enough would become usual.
   [[nodiscard]] Duration usual_delay() const { return std::min(least_, earlier_least_); }
+  [[nodiscard]] Duration shortest() const { return shortest_; }
   /// A round trip to a typical partner when there is no queue.
   [[nodiscard]] Duration calm_round_trip() const {
     return shortest_ + (only_threads_are_full() ? Duration{} : usual_delay());
