@@ -76,11 +76,16 @@ class Transfer {
  private:
   friend class Transfers;
 
+  struct SentChunk {
+    uint32_t history = 0;
+    Instant at{};
+  };
+
   TransferPlan plan_;
   ShardId leaving_{};  ///< The shard that gives up its copy once this is done, if any.
   std::shared_ptr<Transfer> comparison_;
   State state_ = State::kRunning;
-  std::deque<uint32_t> sent_in_;  ///< The history of each chunk of pages that awaits its receipt.
+  std::deque<SentChunk> unanswered_;  ///< Of pages.
   uint64_t attempt_ = 0;  ///< Names it on the wire. It changes whenever what was sent must be sent again.
   PageKey allowed_to_;
   PageKey asked_to_;

@@ -15,6 +15,8 @@ namespace pagepool {
 class DelayGauge {
  public:
   void on_probe(Duration round_trip, Duration shortest, Duration wait);
+  /// From a chunk to its receipt, or from credit to its chunk.
+  void on_chunk(uint32_t pages, Duration round_trip);
   [[nodiscard]] size_t probes() const { return delays_.size(); }
   /// Takes the probes since the last call as one round. `yielding` if copies are being cut.
   void end_round(Instant now, bool yielding);
@@ -38,6 +40,8 @@ class DelayGauge {
   [[nodiscard]] Duration wait_for_lulls() const;
   /// Whether threads are saturated, and the wait for them explains the whole round trip, so that no port is.
   [[nodiscard]] bool only_threads_are_full() const;
+  /// The largest chunk that has taken little longer than a probe does.
+  [[nodiscard]] uint32_t quick_chunk() const { return quick_chunk_; }
 
  private:
   std::vector<Duration> delays_;
@@ -48,6 +52,7 @@ class DelayGauge {
   Duration least_{};
   Duration earlier_least_{};
   Instant turnover_{};
+  uint32_t quick_chunk_ = 0;
 };
 
 }  // namespace pagepool
