@@ -23,7 +23,7 @@ class Holders {
 
   /// Tells the holders to drop their mappings of `range`, which is about to move, one each `interval`, and no
   /// faster than they answer. In a drain it also covers the runs that will move next, up to
-  /// Settings::move_range_pages in all, and their moves then wait for this revocation.
+  /// Settings::move_range_pages written pages in all, and their moves then wait for this revocation.
   [[nodiscard]] RevocationId revoke(Range range, Duration interval);
   /// Whether every holder has acknowledged, lost its session, or been barred. Earlier revocations count,
   /// because their holders may have been left out of this one.
