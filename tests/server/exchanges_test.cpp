@@ -21,7 +21,8 @@ TEST(Exchanges, AllShardsOfAServerHaveFourRevocationsUnanswered) {
 TEST(Exchanges, ADrainHoldsBackNoRepairAndNothingHoldsBackAMerge) {
   CopyBudget budget;
   std::vector<Exchanges::Place> places;
-  for (const Priority priority : {Priority::kDrain, Priority::kRepair, Priority::kAwaited, Priority::kAwaited})
+  for (const Priority priority :
+       {Priority::kDrain, Priority::kRepair, Priority::kAwaited, Priority::kAwaited})
     EXPECT_TRUE(places.emplace_back(budget.begin_transfer(priority, kNow)));
   EXPECT_FALSE(budget.begin_transfer(Priority::kDrain, kNow));
   EXPECT_FALSE(budget.begin_transfer(Priority::kRepair, kNow));

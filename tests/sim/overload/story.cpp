@@ -49,7 +49,12 @@ Story draw_story(uint64_t seed, uint32_t servers) {
       // The same ports, and no agents.
       Story{.limit = Limit::kPackets, .servers = 12, .machines = 32, .timeout = 3s, .load = 3},
       // Ranges are short, so most of the packets that they take to move carry no page.
-      Story{.limit = Limit::kPackets, .servers = 16, .machines = 64, .guests = 1, .load = 0.125, .fault = Fault::kDrain},
+      Story{.limit = Limit::kPackets,
+            .servers = 16,
+            .machines = 64,
+            .guests = 1,
+            .load = 0.125,
+            .fault = Fault::kDrain},
   };
   Story story;
   if (seed <= kFixed.size()) {

@@ -212,8 +212,9 @@ class Study {
   [[nodiscard]] std::vector<PageKey> choose_pages() const {
     const Range keys = keys_of(table().regions().begin()->second.region);
     const PageKey end = story_.one_page ? keys.first + story_.neighbours : keys.end;
-    const uint64_t used = story_.repairs_long ? kUsedPagesInRepair
-                          : moves_behind_ports(story_) ? kPagesBehindPort : kUsedPagesForServer;
+    const uint64_t used = story_.repairs_long          ? kUsedPagesInRepair
+                          : moves_behind_ports(story_) ? kPagesBehindPort
+                                                       : kUsedPagesForServer;
     std::vector<PageKey> pages;
     for (PageKey key = keys.first; key < end; key += story_.one_page ? 1 : pages_for_server() / used)
       pages.push_back(key);
@@ -257,8 +258,8 @@ std::string broken_promises(const Story& story, const Findings& found) {
   // Pages with a replica behind a slow port may fail, but no others.
   const double usual = 1 - 1.0 * story.slow_ports / story.servers;
   require(useful >= std::min(0.9, usual * usual), "useful work falls", useful);
-  require(found.evictions == (story.fault == Fault::kNone || story.fault == Fault::kDrain ? 0 : 1), "load evicts a server",
-          static_cast<double>(found.evictions));
+  require(found.evictions == (story.fault == Fault::kNone || story.fault == Fault::kDrain ? 0 : 1),
+          "load evicts a server", static_cast<double>(found.evictions));
   require(found.upkeep <= 0.4, "an idle pool fills its ports", found.upkeep);
   if (moves_behind_ports(story)) {
     require(found.during.p99 <= story.timeout, "copies make accesses wait long", seconds(found.during.p99));
