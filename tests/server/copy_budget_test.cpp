@@ -128,8 +128,8 @@ TEST_F(Chunks, SoAreADrainsOnAFastLink) { EXPECT_EQ(speed_up_to(120, Priority::k
 TEST_F(Chunks, GrowAtALowPaceOnlyWhileTheyCrossQuickly) {
   ASSERT_EQ(speed_up_to(1, Priority::kDrain), 1);
   budget_.on_probe(200us, 200us, 0s);
-  budget_.on_chunk(4, 300us);
-  budget_.on_chunk(8, 400us);
+  budget_.on_chunk(4, 250us);
+  budget_.on_chunk(8, 300us);
   EXPECT_EQ(speed_up_to(8, Priority::kDrain), 8);
 }
 
