@@ -72,7 +72,7 @@ Single runs of the reviewer's scripts, on seven cores of a busy machine. The fir
 
 ## What it costs
 
-All but the last three are only in pools of over 64 shards.
+[A later entry](upkeep-of-a-pair.md#the-bounds-that-the-first-cure-loosened) wins some of this back. All but the last three are only in pools of over 64 shards.
 
 | | 0.6.0 | Now |
 |---|---|---|

@@ -1,4 +1,4 @@
-# A throttled server freezes whole extents (open)
+# A throttled server freezes whole extents
 
 **Found by** a tester of release 0.6.0, who read the code behind the promises and showed it on real processes.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `give_primaries` swaps each range in one slice, and `Mover::limit_frozen_pages` allows twice the longest slice of any swap.
 
-**Test.** `make open-bugs BUGS=throttled-server-freezes-whole-extents`.
+**Fix.** The relief uses the usual slices. The tester's case then found 2,063 pages frozen, with one for each further move.
+
+**Test.** `Throttled.ItHandsOverInTheUsualSlices`.
+
+**Cost.** A shard publishes two slices a beat. By arithmetic, one of Tarnby's hands over its 19 million primaries in 90 s, where it took about one.
