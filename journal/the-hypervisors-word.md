@@ -61,4 +61,4 @@ The first is a change of a promise, and is the next thing to try if that is acce
 ## Tests
 
 `generation.pml` fails if the counter is read before the input. `doubted_copy.pml` has two resumed images. `VmClock.*`, `Doubts.*` and `LeadersImage.*`.
-The simulator's `told-image` and `leaders-image`, with three planted bugs. The scenarios `told_image_beside_a_kill` and `every_machine_saved_and_resumed`.
+The simulator's `told-image` and `told-leader`, with three planted bugs. The scenarios `told_image_beside_a_kill` and `every_machine_saved_and_resumed`.

@@ -18,8 +18,11 @@ PoolShape draw_image_shape(Random& random, bool is_told) {
 
 class LeadersImageTrial final : private Observer {
  public:
-  explicit LeadersImageTrial(World& world)
-      : world_(world), random_(world.random()), pool_(world, draw_image_shape(random_, is_told_)) {}
+  LeadersImageTrial(World& world, bool is_told)
+      : world_(world),
+        random_(world.random()),
+        is_told_(is_told),
+        pool_(world, draw_image_shape(random_, is_told_)) {}
 
   void run() {
     pool_.wire().watch(*this);
@@ -109,7 +112,7 @@ class LeadersImageTrial final : private Observer {
 
   World& world_;
   Random& random_;
-  bool is_told_ = random_.percent(25);
+  bool is_told_;
   Pool pool_;
   std::deque<Tenant> tenants_;
   Position lost_;  ///< How far the history that was lost had got, but for its last mark.
@@ -120,6 +123,7 @@ class LeadersImageTrial final : private Observer {
 
 }  // namespace
 
-void run_leaders_image_trial(World& world) { LeadersImageTrial(world).run(); }
+void run_leaders_image_trial(World& world) { LeadersImageTrial(world, false).run(); }
+void run_told_leader_trial(World& world) { LeadersImageTrial(world, true).run(); }
 
 }  // namespace pagepool::sim
