@@ -2,6 +2,7 @@
 
 import re
 import signal
+import time
 
 from tests.faults.harness import etcd
 from tests.faults.harness.image import Image
@@ -63,17 +64,42 @@ def young_image_resumed(trial: Trial) -> None:
 
 
 def told_image_beside_a_kill(trial: Trial) -> None:
-    """A backup goes back by one write as its primary is killed, so only its hypervisor can tell it."""
+    """A backup goes back by a few writes as its primary is killed, so only its hypervisor can tell it."""
     pool = trial.start(Shape(servers=2, shards=1, memory=("16MiB",) * 2, pages=1, has_vmclocks=True,
-                             settings={"heartbeat": "1s", "silence": "4s"}))
+                             settings={"heartbeat": "1s", "silence": "4s", "host_lease": "30s"}))
     require(pool.status()["servers_without_vmclock"] == [], "a server has not found its counter")
     primary, backup = (pool[pool.locate(0)[role]] for role in ("primary", "backup"))
-    image_from_before(trial, backup, sweeps=1).put_back()
+    # A new client would make the leader hear from the backup.
+    client = trial.load("h1", "--hosts", 1, hot=[0])
+
+    def pause_at_rest() -> None:
+        for process in (client.process, primary, backup):
+            process.pause()
+            time.sleep(0.02)
+
+    def resume_all() -> None:
+        for process in (backup, primary, client.process):
+            process.resume()
+
+    def go_back() -> bool:
+        pause_at_rest()
+        image = Image(backup.proc)
+        resume_all()
+        time.sleep(0.05)
+        pause_at_rest()
+        if fits := image.fits():
+            image.put_back()
+        else:
+            resume_all()
+        return fits
+
+    wait_for("an image that can be put back", go_back)
     pool.vmclocks[backup.name].count_resumption()
     primary.kill_process()
     backup.resume()
-    wait_for("the page to be withheld or served", lambda: pool.state_of(primary.name) == "down")
-    trial.sweep(timeout_ms=500, all_ok=False)
+    client.process.resume()
+    wait_for("an eviction", lambda: int(pool.status()["evictions"]))
+    time.sleep(0.5)
     primary.start()
     trial.finish()
 
