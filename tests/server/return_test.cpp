@@ -424,6 +424,7 @@ TEST_F(Swap, ItDoesNotWaitBehindAnOlderMoveThatCopies) {
   view.settings = pool_values(settings);
   tell(directory(), view);
   pass(Settings{}.revoke_deadline);
+  pass(50ms);  // The older one began first, and is waited for this long.
   confirm_pages(kSecond);
   EXPECT_EQ(network_.take_one<Publish>(directory()).range, kSwapped);
 }
