@@ -104,6 +104,20 @@ TEST_F(Throttled, ItHandsOverInTheUsualSlices) {
   for (const auto& [range, run] : all_runs()) EXPECT_LE(run.slice, 16);
 }
 
+TEST_F(Throttled, ItKeepsAPageThatIsMovedThereByHand) {
+  begin(5);
+  shard("s0").cpu = kHalf;
+  run_until([&] { return primaries("s0") == 0; });
+  const auto runs = all_runs();
+  const auto other =
+      std::ranges::find_if(runs, [&](const auto& run) { return name_of(run.value.backup) != "s0"; });
+  const PageKey key = other->range.first;
+  ASSERT_EQ(admin({{"command", "move"}, {"region", "r"}, {"page", page_of(key)}, {"to", "s0"}})["ok"], true);
+  run_for(5s);
+  EXPECT_EQ(name_of(table().runs().find(key)->value.primary), "s0");
+  EXPECT_EQ(primaries("s0"), 1);
+}
+
 /// Each copy brings its server as many messages, and a port carries only so many.
 class SlowPorts : public Throttled {
  protected:
@@ -186,6 +200,21 @@ TEST_F(SlowPorts, NothingIsMovedOnTrialWhileRebalancingIsOff) {
   const uint64_t index = table().totals().index;
   serve(20s);
   EXPECT_EQ(table().totals().index, index);
+}
+
+TEST_F(SlowPorts, ADrainHasTheLastWordOnTheirCopies) {
+  capacity = {{"s0", 0.6}};
+  copying = false;
+  serve(5s);
+  ASSERT_GT(server("s0").usage.leaving, 0);
+  add_server("new", {.capacity_pages = 1U << 16U});
+  run_for(1s);
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s0"}, {"replacement", "new"}})["ok"], true);
+  kill("new");
+  run_for(15s);
+  const uint64_t index = table().totals().index;
+  run_for(1s);
+  EXPECT_EQ(table().totals().index, index) << "the blocked drain cancels what the relief starts";
 }
 
 TEST_F(SlowPorts, ADelayThatIsNoQueueDoesNotEmptyAServer) {

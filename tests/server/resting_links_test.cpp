@@ -262,6 +262,19 @@ TEST_F(RestingLinks, TakeNoWriteThatTheBackupDropsForACut) {
   EXPECT_FALSE(partners_->take_news());
 }
 
+TEST_F(RestingLinks, PassConfirmationsOnTwiceInALease) {
+  const LinkId client = connect_client(1);
+  const LinkId link = partner(kSecond);
+  size_t passed_on = 0;
+  for (uint64_t beat = 0; beat < 4 * kRound / kBeat; ++beat) {
+    tell(client, Renew{now_, {beat + 2}, now_ + kStageSettings.host_lease});
+    pass(kBeat);
+    for (const auto& [ping, none] : network_.take<Ping>(link)) tell(link, Pong{ping.number, ping.asked});
+    passed_on += network_.take<Confirmations>(link).size();
+  }
+  EXPECT_NEAR(passed_on, 4, 1);
+}
+
 TEST_F(RestingLinks, AreNotBlamedByAServerThatWasItselfStopped) {
   sibling_hears_ = false;
   context_->now += 1s;

@@ -26,14 +26,18 @@ bool shed(Round& round, const ShardEntry& shard, Limit limit) {
   const Usage& usage = shard.server->usage;
   // A swap's revocations cross the port too, and go to every client.
   const bool spares_port = limit.copies != UINT64_MAX;
+  const auto is_unpinned = [&](Range range) { return !round.term.table.pins().contains(range.first); };
   bool found = false;
   for (const bool is_primary : {false, true}) {
     const auto has_too_many = [&] {
-      if (!is_primary) return usage.planned_copies() > limit.copies && shard.usage.leaving == 0;
+      // A drain has its own plan for them, and cancels other moves while it is blocked.
+      if (!is_primary)
+        return usage.planned_copies() > limit.copies && shard.usage.leaving == 0 &&
+               !shard.server->is_emptying();
       return usage.planned_primaries() > limit.primaries && (!spares_port || usage.leaving_primaries == 0);
     };
     if (!has_too_many()) continue;
-    for (const Replica& replica : round.mover.replicas_on(shard, is_primary)) {
+    for (const Replica& replica : round.mover.replicas_on(shard, is_primary, is_unpinned)) {
       if (has_too_many() && (is_primary ? give_primary(round, replica) : give_backup(round, replica)))
         found = true;
     }
