@@ -44,6 +44,9 @@ It is evicted only if those have stood still for six health rounds, or if it is 
 
 At full count some 25 verdicts of "throttled" came and went among 20 machines, all at 30% to 37%. A server with time to spare gains little from a swap, so its lack must now last 5 s. It then stays throttled down to half of the threshold.
 
+The next run at full count relieved eight slow ports. But a server with 56% stolen was only called throttled, since that verdict excluded the other. It kept all its backups for five minutes, and 13,800 accesses failed.
+Such a server now takes the same steps while its heartbeats are late.
+
 ## What is left
 
 - A step takes two health rounds and its moves, so accesses fail for some 12 s. A port that overflows at once is evicted before that.

@@ -280,6 +280,19 @@ TEST_F(Sickness, AnEmptiedServerIsEvictedOnlyIfItIsTooSlowToRedirectClients) {
   EXPECT_EQ(evictions(), 1);
 }
 
+TEST_F(Sickness, OneThatComesBackEmptyMisleadsNoClient) {
+  begin(5);
+  tell_all_clients(&FakeClient::stalling, {"s0"});
+  health_rounds(20);
+  set_state("s0", FakeShard::State::kPaused);
+  health_rounds(10);
+  ASSERT_EQ(evictions(), 1);
+  set_state("s0", FakeShard::State::kRunning);
+  stall = 900ms;
+  health_rounds(20);
+  EXPECT_EQ(evictions(), 1);
+}
+
 TEST_F(Sickness, AServerThatStallsIsNotEvictedIfItsCopiesFitNowhereElse) {
   begin(2);
   tell_all_clients(&FakeClient::stalling, {"s0"});

@@ -217,6 +217,21 @@ TEST_F(SlowPorts, ADrainHasTheLastWordOnTheirCopies) {
   EXPECT_EQ(table().totals().index, index) << "the blocked drain cancels what the relief starts";
 }
 
+TEST_F(SlowPorts, AServerThatLacksCpuTimeLosesCopiesTooWhileItIsLate) {
+  shard("s0").cpu = kHalf;
+  shard("s0").work_in_a_second = 900ms;
+  capacity = {{"s0", 0.6}};
+  serve(30s);
+  EXPECT_EQ(primaries("s0"), 0);
+  EXPECT_NEAR(share("s0"), 0.5, 0.1);
+
+  shard("s0").cpu = kUsual;
+  capacity.clear();
+  serve(30s);
+  EXPECT_FALSE(is_throttled("s0"));
+  EXPECT_GT(share("s0"), 0.9);
+}
+
 TEST_F(SlowPorts, ADelayThatIsNoQueueDoesNotEmptyAServer) {
   far = {"s0"};
   serve(2min);

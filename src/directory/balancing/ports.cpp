@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kLeastQueue = 3ms;
 /// Times the median server's.
 constexpr int kLongerQueue = 2;
-/// Of a thread's time. Beyond it, the queue may be the thread's.
-constexpr double kMostBusy = 0.5;
 /// Accesses a second for each server. Fewer fill no port, so moving them would empty none.
 constexpr double kQuiet = 50;
 
@@ -48,7 +46,7 @@ FullPorts find_full_ports(const Term& term, const Loads& loads) {
   const Duration usual = lower_median(queues);
   const auto may_be_the_cause = [&](const ShardEntry* shard) {
     const auto copies = [](const Move& move) { return !move.swaps; };
-    return count_moves(*shard, copies) > 0 || shard->repairing > 0 || loads.of(shard->id()).busy > kMostBusy;
+    return count_moves(*shard, copies) > 0 || shard->repairing > 0;
   };
   for (size_t index = 0; index < servers.size(); ++index) {
     if (queues[index] >= std::max(usual + kLeastQueue, kLongerQueue * usual) &&

@@ -20,8 +20,7 @@ struct FullPorts {
   PortLoad usual;  ///< At the median server.
 };
 
-/// The servers whose heartbeats wait much longer than the others', though their threads have time and they
-/// take part in no copying.
+/// The servers whose heartbeats wait much longer than the others', though they take part in no copying.
 [[nodiscard]] FullPorts find_full_ports(const Term& term, const Loads& loads);
 
 }  // namespace pagepool::directory

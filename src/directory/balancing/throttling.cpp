@@ -28,6 +28,8 @@ constexpr uint32_t kRoundsForStep = 2;
 /// A full port carries as much as ever when pages are taken away. Below this part, its delay has another
 /// cause.
 constexpr double kStillFull = 0.75;
+/// Of a thread's time. Beyond it, the queue may be that of a thread which only has much to do.
+constexpr double kMostBusy = 0.5;
 /// A full port is slow if it carries this part of the median's messages or bytes, and no more than all of
 /// both.
 constexpr double kSlow = 0.9;
@@ -79,15 +81,18 @@ const Throttling::Case& Throttling::case_of(const ServerEntry& server) const {
 
 void Throttling::observe() {
   observed_ = term_.now();
-  absl::erase_if(cases_, [&](const auto& listed) {
-    const auto& [id, known] = listed;
+  absl::erase_if(cases_, [&](auto& listed) {
+    auto& [id, known] = listed;
     const auto server = term_.table.servers().find(id);
     const bool is_gone =
         server == term_.table.servers().end() || server->second.record.process != known.process;
-    if (is_gone || observed_ >= known.port.until) term_.watch.set_slow(id, false);
-    const Instant forgiven =
-        std::max(known.cpu.until, known.port.until) + kForgivenAfter * health_round_of(term_.settings);
-    return is_gone || (known.full_rounds == 0 && known.lacking_since == kNever && observed_ > forgiven);
+    const Instant until = std::max(known.cpu.until, known.port.until);
+    if (is_gone || observed_ >= until) {
+      known.limit.reset();
+      term_.watch.set_slow(id, false);
+    }
+    const bool is_watched = known.full_rounds > 0 || known.lacking_since != kNever;
+    return is_gone || (!is_watched && observed_ > until + kForgivenAfter * health_round_of(term_.settings));
   });
   Shares shares;
   for (const auto& [id, server] : term_.table.servers()) {
@@ -141,12 +146,28 @@ void Throttling::observe_ports() {
   const PortLoad usual{std::min(before.messages, usual_.messages), std::min(before.bytes, usual_.bytes)};
   for (const auto& [id, carried] : full.carried) {
     const ServerEntry& server = term_.table.servers().at(id);
-    if (!lacks_cpu(server)) on_full_port(server, carried, usual);
+    const auto is_busy = [&](const ShardEntry* shard) { return loads_.of(shard->id()).busy > kMostBusy; };
+    if (term_.now() < case_of(server).cpu.until) {
+      // Reads go through a backup too, and it has said why it is late.
+      if (++case_of(server).full_rounds < kRoundsForStep) continue;
+      lower_limit(server, kStep);
+      term_.watch.set_slow(id, true);
+    } else if (std::ranges::none_of(server.members, is_busy)) {
+      on_full_port(server, carried, usual);
+    }
   }
 }
 
-void Throttling::on_full_port(const ServerEntry& server, PortLoad carried, PortLoad usual) {
+void Throttling::lower_limit(const ServerEntry& server, uint64_t one_in) {
   const Usage& usage = server.usage;
+  const uint64_t step = std::max<uint64_t>(usage.copies / one_in, 1);
+  Case& known = case_of(server);
+  known.full_rounds = 0;
+  known.limit = Limit{usage.primaries - std::min(usage.primaries, step), usage.copies - step};
+  ++findings_;
+}
+
+void Throttling::on_full_port(const ServerEntry& server, PortLoad carried, PortLoad usual) {
   Case& known = case_of(server);
   const bool has_limit = term_.now() < known.port.until;
   if (known.full_rounds++ == 0 && !has_limit) known.capacity = {};
@@ -158,11 +179,8 @@ void Throttling::on_full_port(const ServerEntry& server, PortLoad carried, PortL
       carried.shares_of(known.capacity).second < kStillFull || (!is_slow && !may_try(known)))
     return;
 
-  known.full_rounds = 0;
   known.trials = (known.port.extend(term_.now(), term_.settings.pin_time) ? 0 : known.trials) + 1;
-  const uint64_t step = std::max<uint64_t>(usage.copies / (is_slow ? kStep : kStepOnTrial), 1);
-  known.limit = {usage.primaries - std::min(usage.primaries, step), usage.copies - step};
-  ++findings_;
+  lower_limit(server, is_slow ? kStep : kStepOnTrial);
   if (!is_slow || term_.watch.is_slow(server.record.id)) return;
   term_.watch.set_slow(server.record.id, true);
   term_.outbox.note("slow_port_found");
@@ -190,13 +208,10 @@ bool Throttling::is_throttled(const ServerEntry& server) const {
          (!server.members.empty() && term_.watch.is_slow(server.record.id));
 }
 
-// A swap copies nothing, and a backup needs little CPU time.
 std::optional<Limit> Throttling::limit_of(const ServerEntry& server) const {
   const Case& known = case_of(server);
-  std::optional<Limit> limit;
-  if (term_.now() < known.port.until) limit = known.limit;
-  if (term_.now() < known.cpu.until) limit = Limit{0, limit ? limit->copies : UINT64_MAX};
-  return limit;
+  if (term_.now() >= known.cpu.until) return known.limit;
+  return Limit{0, known.limit ? known.limit->copies : UINT64_MAX};
 }
 
 }  // namespace pagepool::directory

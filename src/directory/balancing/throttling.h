@@ -46,16 +46,17 @@ class Throttling {
     Instant lacked_cpu = Instant::min();
     Instant lacking_since = kNever;
     Probation port;
-    Limit limit;               ///< While `port` lasts.
-    uint32_t trials = 0;       ///< Steps that it has been given in that time without being found slow.
-    uint32_t full_rounds = 0;  ///< In a row.
-    PortLoad capacity;         ///< The most that it has carried in them.
+    std::optional<Limit> limit;  ///< From its last step, while either lasts.
+    uint32_t trials = 0;         ///< Steps that it has been given in that time without being found slow.
+    uint32_t full_rounds = 0;    ///< In a row.
+    PortLoad capacity;           ///< The most that it has carried in them.
   };
 
   [[nodiscard]] Case& case_of(const ServerEntry& server);
   [[nodiscard]] const Case& case_of(const ServerEntry& server) const;
   [[nodiscard]] Duration first_probation() const;
   void on_lack(const ServerEntry& server, CpuShares own, CpuShares usual);
+  void lower_limit(const ServerEntry& server, uint64_t one_in);
   void on_full_port(const ServerEntry& server, PortLoad carried, PortLoad usual);
   [[nodiscard]] bool may_try(const Case& known) const;
 
