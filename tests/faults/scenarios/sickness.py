@@ -129,7 +129,7 @@ def server_has_a_slow_link(trial: Trial) -> None:
     trial.network.limit(["s0"], megabits=20)
     wait_for("it to be named", lambda: bool(pool.server("s0")["throttled"]))
     primaries = pool.server("s1")["primaries"]
-    wait_for("its primaries to leave", lambda: pool.server("s0")["primaries"] < primaries / 2)
+    wait_for("its primaries to leave", lambda: bool(pool.server("s0")["primaries"] < primaries / 2))
     status = pool.status()
     require(status["evictions"] == 0 and status["every_page_has_two_copies"], "it was evicted")
     trial.network.limit(["s0"])
