@@ -80,7 +80,6 @@ struct Renew {
   Instant lease_end{};
   bool anew = false;  ///< To an agent: the program has asked for a lease, so it need not have had one.
   std::vector<Voucher> vouchers;  ///< To an agent: those of the last Renewed.
-  bool tells_backups = false;     ///< They will hear the confirmation in time from the client itself.
 };
 
 struct Renewed {
