@@ -77,6 +77,16 @@ TEST_F(DirectWindow, AttemptsGiveBackTheirRoomWhenTheirLinkBreaks) {
   EXPECT_EQ(network.take<Access>(link(kB)).size(), 1);
 }
 
+TEST_F(DirectWindow, NarrowsForASilentServerOnlyUntilThatSaysItHasNoQueue) {
+  move_to(kD, kNoShard);
+  const auto lost = attempts_at(kD, 8);
+  pass(100ms, false);
+  EXPECT_LT(attempts_at(kD, 8).size(), 8);
+  tell(link(kD), Answer{lost.at(0).message.tag});
+  std::ignore = network.take<Access>(link(kD));
+  EXPECT_EQ(attempts_at(kD, 20).size(), 20);
+}
+
 TEST_F(DirectWindow, ACallThatGetsNoRoomInHalfItsTimeEndsUnsent) {
   ASSERT_EQ(attempts_at(kA, 3).size(), 2);
   pass(50ms, false);
