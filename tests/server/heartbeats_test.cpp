@@ -68,6 +68,17 @@ TEST_F(Heartbeats, ClientsHearWhetherTheyAllWaitInAQueue) {
   }
 }
 
+TEST_F(Heartbeats, AttemptsThatMayWaitForASuspectLeaveTheirLinkRoomForOthers) {
+  const LinkId client = connect_client(1);
+  const auto allowed_beside_eight = [&] {
+    tell(client, Renew{.sent = now_, .lease_end = now_ + kStageSettings.host_lease, .awaited = 8});
+    return raw(network_.take<Renewed>(client).back().message.allowance) / kPartsOfAttempt;
+  };
+  EXPECT_EQ(allowed_beside_eight(), 8);
+  ASSERT_EQ(beat_for(700ms, [] {}).suspects, std::vector{kSecond});
+  for (int renewal = 0; renewal < 10; ++renewal) EXPECT_EQ(allowed_beside_eight(), 24);
+}
+
 TEST_F(Heartbeats, AShardThatWasItselfStoppedSuspectsNobody) {
   answer_heartbeats();
   pass(1s);
