@@ -55,3 +55,8 @@ Until the 90%, servers' cores spent 4% in the pool's code, 5% in its system call
 | **One clients' machine tipped over, and stayed down** | Its hypervisor took half of it for 20 s, and then 30%. For 200 s it served a third of its load, and 152,900 accesses failed. Each write was sent about 30 times, and its cores were full. No access failed on the other 99 |
 | **Two servers were evicted that nobody had touched** | Both were called sick, and had lost 35% or more to the hypervisor. Bare TCP got through the same machines. One eviction met the kill, so some pages were out of service for 4 s |
 | **A move waits for a machine that only jitters** | Above |
+
+## The second set
+
+Each of those failures was brought back to one machine and mended there. Only separate machines have the hypervisor's real pauses, so: do the mends hold at full count, at 40% of bare TCP's peak?
+And what does a drain cost when the region has Tarnby's 40 TB, so that each server has its real number of ranges?
