@@ -15,4 +15,5 @@ That proof replaces the rule that [every late file stays](late-mounts-delete-par
 
 **Cost.** One field in the file's index, and one `status` call for each file. A file of 0.6.0 has no position, so it goes only if it was read back.
 
-**Left as it is.** If the file's ids are the later ones, a server that is restarted reads it over its memory, and the directory halts. That gives up what was written to the old table's pool while its check failed, as the manual's remedy does.
+**Still open,** as `late-file-replaces-a-restored-pools-writes`. If the file's ids are the later ones, a server that is restarted reads it over its memory, and the directory halts. That discards what was written to the old table's pool while its check failed.
+`which_prevails` orders the two by their ids, which says nothing across histories. No fix has been tried. The next to try is that memory with pages of a lower id is set aside, and never overwritten.

@@ -12,6 +12,8 @@ One of the same name is what opening that name would give. It costs a hash of th
 **What is left.** A bare id, and a C++ `Region` that a program puts together, whose requests are made by inline code that takes only the id. Such a request is bit for bit the one that the program would make for the other region,
 so no check can refuse one and serve the other. Only ids that never recur would do, and a pool cannot know which ones its lost history gave out.
 
+A second model tried to refute that. It holds for a bare id. But the blocking calls of `Client` get a whole C++ `Region`, and could check its name as the C library does: **that is left to do.** And a long skip only after a cold start would make a restore's odds 1 in 4 million.
+
 | Way to make a repeat rarer | Why not |
 |---|---|
 | Ids from the wall clock | They have 28 bits. One a second lasts eight years, and a job array runs hours ahead of the clock |
