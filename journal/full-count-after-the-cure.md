@@ -60,3 +60,33 @@ Until the 90%, servers' cores spent 4% in the pool's code, 5% in its system call
 
 Each of those failures was brought back to one machine and mended there. Only separate machines have the hypervisor's real pauses, so: do the mends hold at full count, at 40% of bare TCP's peak?
 And what does a drain cost when the region has Tarnby's 40 TB, so that each server has its real number of ranges?
+
+It ran 7a5c8813 for 152 core-hours, with clients that did not poll. These machines were weaker: the hypervisor took 12% of the average server and up to 68% of the worst. Bare TCP carried 423,000 accesses a second.
+At 156,000 its p99 was 34 ms and its longest wait 530. A stream carried 308 MB/s out of each server, and 440 into one. No answer was wrong.
+
+The fill took 82 s, and no write failed. A server's port then carried 20,000 packets a second at 119,000 accesses, and 24,000 at 159,000. Bare TCP needed 7,200 at the average machine for 156,000.
+
+| Thousand accesses a second | p50, p99, p99.9 and longest wait, ms | Failed after 30 s |
+|---|---|---|
+| 119, for 15 s | 6.0, 1,700, 5,600, 9,300 | 0 |
+| 159, for 15 s | 6.7, 990, 5,000, 15,000 | 0 |
+| 160, for 75 s | 6.3, 6,100, 30,000, 32,000 | **13,841** of 12 million |
+| 120, for 170 s, through the first five faults below | 5.0, 73, 1,000, 21,000 | 0 |
+
+| At 120,000 a second | Limit, s | Half, 90% and all senders done, s | p99 before and during, ms | Why the last were last |
+|---|---|---|---|---|
+| Drain of a starved server | 0.2 | 4.7, 7.8, 12.6 | 63\*, 160 | That server, with 51% stolen |
+| Drain of a sound one | 0.2 | 4.7, 5.7, 8.6 | 110, 71 | The source, which had taken over from a partner with 45% stolen |
+| Replace, 2.1 GB | 4.7 | 8.0, 11.9, 12.3 | 61, 48 | The source's link, with 1.2 GB |
+| Kill | 0.2 | 4.6, 11.0, 12.4 | 62, 84 | A sender with three times the median's bytes |
+| A stall of 2 s | | Two copies after 3.6 | 60, 73 | |
+| Drain, with 40 TB more that were mostly unwritten | 0.2 | 15.3, 17.4, 17.7 | 22\*, 66 | `status` named the directory for seven tenths of the time |
+
+\* The load had only just begun. In the 40 s after the last drain, p99 was 36 to 960 ms in spans of 5 s.
+Slow servers were being relieved all the while, and their senders are in those counts. The shares of the cores were as in the first set.
+
+| What failed | The measurement |
+|---|---|
+| **A server that lacked CPU time kept its backups** | It had 56% stolen, and lost only its primaries. Reads go through the backup, so 3% of accesses waited for it, for five minutes. Eight others were found by their ports, and shed a fifth to a half |
+| **Accesses that wait burn the clients' cores** | 25 million retries beside 12 million accesses took 33% of the median machine, where the first set took 9%. One machine with 47% stolen tipped over again |
+| **Two servers were evicted that nobody had touched** | One fell silent, with 57% stolen. The other was drained as sick first, and evicted when it was empty |
