@@ -28,12 +28,39 @@ TEST(Exchanges, ADrainHoldsBackNoRepairAndNothingHoldsBackAMerge) {
   EXPECT_FALSE(budget.begin_transfer(Priority::kRepair, kNow));
 }
 
-TEST(Exchanges, ALongRouteHasMore) {
-  CopyBudget budget;
-  budget.on_probe(50ms, 20ms, 0s);
-  std::vector<Exchanges::Place> places;
-  while (auto place = budget.begin_transfer(Priority::kDrain, kNow)) places.push_back(std::move(place));
-  EXPECT_EQ(places.size(), 6);
+/// A server that always has more transfers to begin, on a route of 2 ms.
+class ManyBeginnings : public testing::Test {
+ protected:
+  /// How many may begin at once, after probes have taken so long for a second.
+  size_t after(Duration round_trip) {
+    for (const Instant end = now_ + 1s; now_ < end; now_ += 1ms) {
+      std::ignore = at_once();
+      if (budget_.take(Direction::kOut, {Priority::kDrain}, 1, booking_, now_) > 0)
+        budget_.on_probe(round_trip, 2ms, 0s);
+    }
+    return at_once();
+  }
+  size_t at_once() {
+    std::vector<Exchanges::Place> places;
+    while (auto place = budget_.begin_transfer(Priority::kDrain, now_)) places.push_back(std::move(place));
+    return places.size();
+  }
+
+  CopyBudget budget_;
+  CopyBudget::Booking booking_;
+  Instant now_ = kNow;
+};
+
+TEST_F(ManyBeginnings, GetMoreRoomOnlyWhileProbesMeetNoQueue) {
+  EXPECT_EQ(after(4ms), 1);
+  EXPECT_GT(after(2500us), 8);
+  EXPECT_EQ(after(4ms), 1);
+}
+
+TEST_F(ManyBeginnings, StartFromOneAfterABreak) {
+  ASSERT_GT(after(2ms), 1);
+  now_ += 2s;
+  EXPECT_EQ(at_once(), 1);
 }
 
 /// The shard is to copy three ranges to kThird.
