@@ -1,0 +1,1 @@
+# Moves behind slow ports
