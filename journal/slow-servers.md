@@ -39,7 +39,8 @@ The limit is remembered for `pin_time`, which doubles at each relapse. The leade
 ## Stalls drain, and do not evict
 
 [Eviction was chosen](sick-servers.md) since it takes the same time at any size. But it costs a replica, and such servers are common on virtual machines. So one that stalls is emptied by moves.
-It is evicted only if those have stood still for six health rounds, or if it is empty and too slow to redirect clients, which costs no replica.
+It is evicted only if those have stood still for six health rounds.
+At first an emptied one was evicted too if it stalled for half of the time, for fear of clients with old mappings. The simulator took that for trust, once in a thousand seeds, and its sweeps pass without it.
 **Cost:** writes wait for it until their backups have moved, which is minutes at Tarnby's size.
 
 At full count some 25 verdicts of "throttled" came and went among 20 machines, all at 30% to 37%. A server with time to spare gains little from a swap, so its lack must now last 5 s. It then stays throttled down to half of the threshold.

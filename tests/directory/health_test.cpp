@@ -270,27 +270,13 @@ TEST_F(Sickness, AServerThatStallsIsDrainedSoThatAnotherMayCrashMeanwhile) {
   EXPECT_EQ(evictions(), 0);
 }
 
-TEST_F(Sickness, AnEmptiedServerIsEvictedOnlyIfItIsTooSlowToRedirectClients) {
+TEST_F(Sickness, AnEmptiedServerStaysAMemberHoweverItStalls) {
   begin(5);
-  tell_all_clients(&FakeClient::stalling, {"s0"});
-  health_rounds(20);
-  ASSERT_EQ(evictions(), 0);
   stall = 900ms;
-  health_rounds(20);
-  EXPECT_EQ(evictions(), 1);
-}
-
-TEST_F(Sickness, OneThatComesBackEmptyMisleadsNoClient) {
-  begin(5);
   tell_all_clients(&FakeClient::stalling, {"s0"});
-  health_rounds(20);
-  set_state("s0", FakeShard::State::kPaused);
-  health_rounds(10);
-  ASSERT_EQ(evictions(), 1);
-  set_state("s0", FakeShard::State::kRunning);
-  stall = 900ms;
-  health_rounds(20);
-  EXPECT_EQ(evictions(), 1);
+  health_rounds(30);
+  EXPECT_EQ(sick(), Json::array({"s0"}));
+  EXPECT_EQ(evictions(), 0);
 }
 
 TEST_F(Sickness, AServerThatStallsIsNotEvictedIfItsCopiesFitNowhereElse) {

@@ -83,9 +83,6 @@ struct ServerHistory {
   SickReason reason{};  ///< Of the latest.
   /// Like `failed`: it could not keep up with a load that is usual in the pool.
   std::bitset<kRounds> starved;
-  /// It had copies when it fell sick, and has not been evicted since. Even if they have been moved, clients
-  /// go on sending it accesses until it answers one in time or is evicted.
-  bool known_to_clients = false;
 };
 
 /// A time in which the leader hears fewer than half of the servers. Its clients tell whose fault that is.

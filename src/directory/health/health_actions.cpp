@@ -33,7 +33,6 @@ void Health::carry_out(const Action& action) {
       term_.outbox.note("cut_settled");
       return term_.evict(server, fmt::format("it and {} cannot reach each other", action.other->name()));
     case Action::Kind::kEvictSick:
-      history.known_to_clients = false;
       term_.outbox.note("sick_server_evicted");
       return term_.evict(server, explain(server));
     case Action::Kind::kSeparate:
