@@ -81,6 +81,7 @@ struct Renew {
   bool anew = false;  ///< To an agent: the program has asked for a lease, so it need not have had one.
   std::vector<Voucher> vouchers;  ///< To an agent: those of the last Renewed.
   uint32_t awaited = 0;           ///< The link's attempts that have had no answer.
+  bool tells_backups = false;     ///< They will hear the confirmation in time from the client itself.
 };
 
 struct Renewed {

@@ -21,8 +21,8 @@ class ConfirmedWrites {
 
   [[nodiscard]] bool contains(ClientId client, uint64_t sequence) const;
   void learn(ClientId client, Confirmation confirmation);
-  /// As learn(), and remembers to pass it on to the backups.
-  void learn_from_client(ClientId client, Confirmation confirmation);
+  /// As learn(), and may remember to pass on all that it has confirmed.
+  void learn_from_client(ClientId client, Confirmation confirmation, bool pass_on);
   /// An agent tells the backups itself, unless it says that it cannot. It is told which guests are retired.
   void learn_from_agent(LinkId agent, GuestConfirmations& news);
   /// Starts to tell `shards` what is new, and everything on a link that is new. A client may be unable to
