@@ -31,11 +31,11 @@ Clients' and agents' own calls were not counted, nor leased reads through an age
 
 | µs for an access on the rack | Measured | The least for these messages | Why |
 |---|---|---|---|
-| 2.2 sends | 31 | 31 | Each also runs the port's queue, the switch and the receiver's TCP. No function has 3% of a profile |
-| 2.1 receives | 5 | 5 | 2.5 each where none acknowledges, as with leased reads |
-| 0.7 bare acknowledgements inside those | 8 | 0 | Linux sends one for every second small message on a link that has carried nothing back |
-| The pool's own work | 8 | 3 | [Many small parts](cost-of-an-access.md) |
-| All | 52 | 39 | 61% of a shard, and 46% |
+| 2.2 sends | 31 | 31 | Each also runs the port's queue, the switch and the receiver's TCP. No function on that path has 3% of a profile |
+| 2.1 receives | 9 | 9 | 2.5 for a small message, and more for a write's page |
+| 0.6 bare acknowledgements inside those | 4 | 0 | Linux sends one for every second small message on a link that has carried nothing back. This is what datagrams took off the receives |
+| The pool's own work | 8 | 3, as a guess | [Many small parts](cost-of-an-access.md) |
+| All | 52 | 43 | 61% of a shard, and 51% |
 
 A bare acknowledgement has three causes in Linux:
 
@@ -103,6 +103,30 @@ With less upkeep, the surge of 16,000 ran in turn with and without the call that
 Of the 8.8, clients' links have 2.5 messages and 1.6 bare acknowledgements, the links for writes 2.6 and 1.4, and heartbeats and the directory 0.7.
 
 **Its cost,** by reading: a quiet link's round trip now looks like 40 ms to TCP, so it resends a lost packet after about 240 ms and not 204. That is within the 350 ms that the grace allows for it.
+
+## Whole runs
+
+The code as it is kept, on the rack with 600,000 pages, in turn with itself less the two changes. The last column also [counts a poller's gaps whole](bugs/guest-polls-through-slow-answers.md).
+The first two rows and Zipf's have windows of only 1.1 s. In the runs marked \* the hypervisor took over 0.5% during the replacement. No answer was wrong, and no access failed.
+
+| | Neither | Both | And whole gaps |
+|---|---|---|---|
+| Lone blocking reads a second | 4,836, 4,828, 5,049 | 4,726, 5,446, 4,996 | 5,030, 5,279, 5,002 |
+| Dependent reads a second | 4,933, 4,945, 5,385 | 4,377, 5,585, 5,031 | 5,353, 5,395, 4,766 |
+| Zipf keys with no drain: p99, µs | 1,933, 942, 2,294 | 1,671, 532, 590 | 532, 532, 557 |
+| Uniform keys: p99 before | 1,524\*, 762, 645 | 639, 504, 549 | 614\*, 582, 590 |
+| p99 in the replacement | 5,505\*, 975, 1,065 | 1,196, 721, 1,212 | 2,130\*, 852, 901 |
+| Over before | 3.6\*, 1.28, 1.65 | 1.87, 1.43, 2.21 | 3.5\*, 1.46, 1.53 |
+| p50 in it | 336\*, 229, 240 | 211, 197, 219 | 262\*, 217, 199 |
+| Thousand copies a second | 88\*, 88, 90 | 88, 91, 85 | 91\*, 93, 92 |
+
+## What stands in the way of 1.15
+
+**The bed's target is met in two runs of three, and the rack's is missed.** The tail is shorter before a drain. During one, p99 is within the noise of what it was, so the ratio is no better, and may be worse.
+
+- Sends are 31 of an access's 52 µs, and each is a message that the protocol needs. The best of four ways to make packets cheaper or fewer saved 3% of a shard's time at the rack's load.
+- With Zipf keys, a replacement at 106,000 copies a second took the shards' busy time from 54 to 69 µs for each access. Sends rose from 2.20 to 2.44, and each from 14.7 to 16.4 µs.
+- Helpers are then busy too, and the drained pages wait at a port that the copies fill, where no thread can help. That share of the tail was not traced again.
 
 ## What failed, and wrong guesses
 

@@ -66,4 +66,4 @@ With ports of 8 Mbit/s a read takes 3.3 to 6.5 ms. One run each, with 64 clients
 
 The agent took 170 to 360 µs either way, so instant answers to renewals needed no rule. A client that gets an answer every millisecond would still poll all the time, however long each one took.
 
-On the small rack, p99 with whole gaps was 1.44, 1.25, 0.98, 0.96, 0.91, 1.11 and 1.04 times that without. The first two runs were the noisiest. So a cost to shards is not ruled out, and the change waits for a run on the full rack.
+On the small rack, p99 with whole gaps was 1.44, 1.25, 0.98, 0.96, 0.91, 1.11 and 1.04 times that without. The first two runs were the noisiest. [Three runs of the full rack](packets-for-an-access.md#whole-runs) showed no cost beyond their noise, so the change is kept.
