@@ -91,7 +91,7 @@ void Planner::share_out_rates() {
       const ServerEntry& server = *table.shard(shard).server;
       own.revokes_ahead = server.is_emptying() && server.record.drain.batch == 0;
       own.paces.push_back({raw(job), {leaving.begin(), leaving.end()}, share});
-      if (drains && drained->record.drain.bytes_per_second > 0)
+      if (drains && rate > 0 && drained->record.drain.bytes_per_second > 0)
         own.rated.insert(own.rated.end(), leaving.begin(), leaving.end());
     }
   }

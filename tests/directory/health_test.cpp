@@ -270,6 +270,26 @@ TEST_F(Sickness, AServerThatStallsIsDrainedSoThatAnotherMayCrashMeanwhile) {
   EXPECT_EQ(evictions(), 0);
 }
 
+TEST_F(Sickness, NoDrainsOrderHoldsBackTheCopiesOfAServerThatStalls) {
+  begin(8);
+  add_server("new", {.capacity_pages = 4096});
+  admin({{"command", "rebalance"}, {"enabled", false}});
+  health_rounds(2);
+  copying = false;
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s0"}, {"rate", 4096}})["ok"], true);
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s0"}, {"paused", true}})["ok"], true);
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s1"}, {"replacement", "new"}})["ok"], true);
+  kill("new");
+  health_rounds(10);
+  copying = true;
+  tell_all_clients(&FakeClient::stalling, {"s0", "s1"});
+  health_rounds(9);
+  for (const char* name : {"s0", "s1"}) {
+    EXPECT_EQ(status_of(name)["copies"], 0);
+    EXPECT_TRUE(server(name).evicted.empty());
+  }
+}
+
 TEST_F(Sickness, AnEmptiedServerStaysAMemberHoweverItStalls) {
   begin(5);
   stall = 900ms;
