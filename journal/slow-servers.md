@@ -53,4 +53,5 @@ Such a server now takes the same steps while its heartbeats are late.
 - A step takes two health rounds and its moves, so accesses fail for some 12 s. A port that overflows at once is evicted before that.
 - It gives away more than it must, since retries and its own swaps keep the port full for a while.
 - Servers that take part in a drain or a repair are not judged, nor are pools of two or three.
+- The wait when a server near its peak loses half of its CPU time was not timed again, and the smaller slices may have lengthened it.
 - A new leader forgets the limits, and the rebalancer then fills the server until it is found again.

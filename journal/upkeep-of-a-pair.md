@@ -23,6 +23,8 @@ An exchange on a quiet connection is three packets, since nothing follows its an
 | A `Renew` rides with an access once a fifth of the lease has passed | No packets at this load. It gives a used link its margin back |
 | A sample's `carried` counted as a change of state, so each sample brought a second `Report` | 21 packets, and a fifth of the leader's messages |
 
+Afterwards `make bench-ports` gave 1,137 idle packets, and evicted a hung shard after 0.56 s, as before.
+
 At Tarnby's counts, by arithmetic, a server has 3,200 clients' links, and 112 partners on 32 servers. Idle, that is 3,150 packets for renewals, about 1,100 for pings where it was 2,200, and 81 for the leader.
 Under Tarnby's load every link is used 70 times a second, so a renewal adds only its answer. That is 3,200 packets, as many as the rarer renewals and their confirmations took.
 
@@ -60,6 +62,7 @@ The bed is at its edge, so a single run says little of the third row's changes. 
 | Without it | 11, then 10 | 1,125, then 910 |
 | And [draining those that stutter](slow-servers.md) | 7, then 6 | 863, then 749 |
 
+The wary judge had been kept because each eviction leaves pages with one replica, and among 64 starved machines some then had none in service. That promise, of at most one eviction in the second series, is withdrawn.
 Those that are still evicted were silent or cut off for 0.7 s or more. A longer `return_wait` after mistakes was not built: a return takes over a repair that has begun.
 Two stalls of 2 s, 1.2 s apart, with 1.2 million pages a shard, made accesses wait 2.02 s, and now 0.55.
 

@@ -8,4 +8,4 @@
 
 **Test.** `Sickness.NoDrainsOrderHoldsBackTheCopiesOfAServerThatStalls`.
 
-**Left.** The only server of a zone keeps its backups, since they have no other place. Its eviction would stop all writes.
+**Left.** The only server of a zone keeps its backups, since they have no other place. Its eviction would stop all writes: `make open-bugs BUGS=stalling-server-has-nowhere-to-go`.
