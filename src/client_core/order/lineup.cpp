@@ -55,6 +55,22 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   }
 }
 
+void Lineup::count_reruns_in(std::span<const Request> rest) {
+  if (labels_.empty()) return;
+  // Telling a rerun reads all its bytes, so other pages' are passed over first.
+  std::vector<PageKey> doubted;
+  for (size_t index = 0; index < requests_.size(); ++index) {
+    if (states_[index] == State::kInDoubt) doubted.push_back(key_of(requests_[index]));
+  }
+  std::ranges::sort(doubted);
+  for (const Request& request : rest) {
+    if (request.in_doubt && request.status != Status::ambiguous &&
+        std::ranges::binary_search(doubted, key_of(request)) && is_rerun(request))
+      labels_.push_back(Doubts::label_of(request));
+  }
+  std::ranges::sort(labels_);
+}
+
 void Lineup::group(size_t places) {
   if (!places_.empty()) return;
   std::vector<size_t> grouped = order_by_stripes(requests_, places);

@@ -36,6 +36,8 @@ class Lineup : private Gate {
   /// Takes the requests that are not finished. One that is `ambiguous` is only handed back. A write that
   /// `is_alone` may go as one with another call's.
   void line_up(std::span<Request> requests, bool is_alone);
+  /// The program has passed these to submit() too, so a cut does not part writes that went as one.
+  void count_reruns_in(std::span<const Request> rest);
   /// Then lets new work start in the order that takes the fewest packets. Not for a batch that submit() has
   /// cut.
   void group(size_t places);
@@ -61,6 +63,7 @@ class Lineup : private Gate {
   /// Ends a request if it is still the call's, because the Context has failed. False if it was not.
   bool abandon(size_t index);
 
+  [[nodiscard]] bool reruns(uint32_t label) const override;
   [[nodiscard]] std::span<Request> requests() const { return requests_; }
   [[nodiscard]] uint64_t cookie() const { return std::bit_cast<uint64_t>(this); }
   [[nodiscard]] std::thread::id thread() const { return thread_; }
@@ -87,7 +90,6 @@ class Lineup : private Gate {
   [[nodiscard]] uint64_t rank_at(size_t index) const;
 
   [[nodiscard]] uint64_t number_of(const Request& request) const override { return place_of(request).number; }
-  [[nodiscard]] bool reruns(uint32_t label) const override;
   Status on_turn(const Request& request) override;
   void on_ended(Request& request) override;
 
