@@ -90,3 +90,7 @@ Slow servers were being relieved all the while, and their senders are in those c
 | **A server that lacked CPU time kept its backups** | It had 56% stolen, and lost only its primaries. Reads go through the backup, so 3% of accesses waited for it, for five minutes. Eight others were found by their ports, and shed a fifth to a half |
 | **Accesses that wait burn the clients' cores** | 25 million retries beside 12 million accesses took 33% of the median machine, where the first set took 9%. One machine with 47% stolen tipped over again |
 | **Two servers were evicted that nobody had touched** | One fell silent, with 57% stolen. The other was drained as sick first, and evicted when it was empty |
+
+## The third set
+
+A server that lacks CPU time now sheds its backups too, and a guest polls only where that repays. Does the pool now carry 40% of bare TCP's peak through the same faults, with every default, polling included?
