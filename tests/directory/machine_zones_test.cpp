@@ -83,6 +83,18 @@ TEST_F(VirtualMachines, ThatHaveBeenMembersOutlastAnEvictionOnceZonesAreRequired
   EXPECT_THAT(refusal_of("late", false), testing::HasSubstr("Give it --zone"));
 }
 
+TEST_F(VirtualMachines, ThatHaveBeenMembersOutlastTheirProcessOnceZonesAreRequired) {
+  settings.require_zones = false;
+  start(3);
+  ASSERT_EQ(refusal_of("early", false), "");
+  ASSERT_EQ(admin({{"command", "settings"}, {"set", {{"require_zones", 1}}}}).at("ok"), true);
+  kill("early");
+  run_until([&] { return server("early").members.empty(); });
+  EXPECT_EQ(refusal_of("early", false), "");
+  EXPECT_FALSE(server("early").members.empty());
+  EXPECT_EQ(status()["servers_without_zones"], Json({"early"}));
+}
+
 TEST_F(VirtualMachines, NeedNoZoneInAPoolThatIsOlderThanTheSettingWhateverTheFileSays) {
   std::vector<SettingValue> stored = pool_values(settings);
   ASSERT_EQ(std::erase(stored, SettingValue{"require_zones", 1}), 1);
