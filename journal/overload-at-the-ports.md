@@ -89,6 +89,5 @@ Single runs of the reviewer's scripts, on seven cores of a busy machine. The fir
 ## What is left
 
 - A move's messages do not count in the copies' budget, so a drain still fills a port that is short of packets.
-- Clients with no agent have no window for a server.
 - A slow server keeps its pages, and those fail.
-- An agent cannot tell a long queue that others make from an overflow. Only the server could say which it is.
+- Since then every client has the windows, and [the server says whether its port is full](a-port-says-that-it-is-full.md).
