@@ -65,7 +65,7 @@ TEST_F(NarrowWindow, HoldsWhereTheServerIsOnlyTheBackupButForNoOtherPage) {
 TEST_F(NarrowWindow, AServerThatHasStalledNarrowsNoWindowOfItsPartners) {
   move_to(kD, kE);
   now += settings.grace();
-  tell(link(kE), TryAgain{});
+  answer_late(kE, {.tag = 1});
   ASSERT_EQ(attempts_at(kD, 8).size(), 8);
   agent.on_turn(now += 110ms);
   ASSERT_EQ(network.take<Bounced>(guest).size(), 8);
@@ -76,7 +76,12 @@ TEST_F(NarrowWindow, AServerThatHasStalledNarrowsNoWindowOfItsPartners) {
 TEST_F(NarrowWindow, ADelayOnTheWayToEveryServerNarrowsNoFurther) {
   move_to(kD, kE);
   const auto sent_in_slow_round = [&] {
-    const auto sent = attempts_at(kD, 8);
+    // Only until one waits, or a train would carry them past any limit.
+    auto sent = attempts_at(kD, 1);
+    for (size_t before = 0; sent.size() > before && sent.size() < 8;) {
+      before = sent.size();
+      for (const auto& next : attempts_at(kD, 1)) sent.push_back(next);
+    }
     now += 45ms;
     for (const auto& attempt : sent) answer_late(kD, attempt.message);
     return sent.size();
