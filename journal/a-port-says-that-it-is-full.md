@@ -62,6 +62,11 @@ Single runs on ten cores of a quiet machine, before the other savings of packets
 
 So trains gain a fifth in the good runs. In the others something else filled the ports, which was not traced.
 
+## The shards' allowances stay
+
+They were switched off in the simulator, to see whether the windows had made them needless. Where a shard's core is the limit, seed 1, the pool then served **nothing** of its peak, and did not recover:
+a busy shard's heartbeats are on time. Behind a slow link, seed 3, the windows alone kept 106%, and one hot page, seed 4, was as before. Seed 2 stopped at the simulator's bound on one turn's work.
+
 ## Figures
 
 With the savings in heartbeats, renewals and acknowledgements too. Single runs on ten cores of a busy machine. No answer was wrong, and nobody was evicted.

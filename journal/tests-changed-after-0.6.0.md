@@ -105,3 +105,10 @@ A model that had written none of them read these, up to 7a5c8813, and ran nothin
 | `slow-pool-waits-for-a-silent-server` | Yes, by deleting the wary judge | Stage |
 | `restart-of-a-throttled-server-never-ends` | By reading, yes | Stage only |
 | `throttled-server-freezes-whole-extents` | By reading, yes | Stage only, and of the slice's size, not of frozen pages |
+
+## Watched failing since
+
+Each rule was switched off in turn, in one build. Every test of `LateClients`, `Window`, `NarrowWindow`, `DirectWindow` and `Port` failed for at least one.
+
+`Window.ARouteThatHasBecomeLongerIsNotAQueueForEver`, with 60 ms, is back unchanged.
+`NarrowWindow.AServerThatHasStalled…` and `ADelayOnTheWayToEveryServer…` passed without their rules once [servers said whether they had a queue, and attempts went in trains](a-port-says-that-it-is-full.md). Their set-ups were changed until they failed.
