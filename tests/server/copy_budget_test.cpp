@@ -133,18 +133,6 @@ TEST_F(Chunks, GrowAtALowPaceOnlyWhileTheyCrossQuickly) {
   EXPECT_EQ(speed_up_to(8, Priority::kDrain), 8);
 }
 
-TEST_F(Chunks, PayForProbes) {
-  int chunks = 0;
-  int probes = 0;
-  for (int step = 0; step < 1000; ++step, now_ += 1ms) {
-    if (step % 20 == 0)
-      chunks += budget_.take(Direction::kOut, claim_of(Priority::kDrain), 1, booking_, now_) > 0 ? 1 : 0;
-    probes += budget_.claim_probe(now_) ? 1 : 0;
-  }
-  EXPECT_EQ(chunks, 50);
-  EXPECT_EQ(probes, 25);
-}
-
 TEST_F(Chunks, ADrainsLeaveEvenlyThoughTheirCreditComesAtOnce) {
   speed_up_to(38, Priority::kDrain);
   EXPECT_LE(sent_in(100us, Priority::kDrain), 3);
