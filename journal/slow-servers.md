@@ -36,6 +36,8 @@ Swaps are what hurts. Each revokes at every client, through the port that is ful
 
 The limit is remembered for `pin_time`, which doubles at each relapse. The leader could not see that an unloaded port is well again, and a probe that filled it would be the fault itself.
 
+A server that loses packets can pass for a slow port just before it is found sick. Two of 1,500 simulated sicknesses then got no pages for ten minutes after they had ended. So sickness ends the limit.
+
 ## Stalls drain, and do not evict
 
 [Eviction was chosen](sick-servers.md) since it takes the same time at any size. But it costs a replica, and such servers are common on virtual machines. So one that stalls is emptied by moves.

@@ -290,6 +290,23 @@ TEST_F(Sickness, NoDrainsOrderHoldsBackTheCopiesOfAServerThatStalls) {
   }
 }
 
+TEST_F(Sickness, OneThatFirstPassedForASlowPortHasOnlyTheProbationOfItsSickness) {
+  begin(5);
+  accesses_per_page = 1;
+  for (FakeShard& each : shards) each.report.carried = each.messages = 10'000;
+  shard("s0").report.carried = shard("s0").messages = 5000;
+  shard("s0").queue = 100ms;
+  health_rounds(4);
+  ASSERT_EQ(status_of("s0")["throttled"], true);
+  tell_all_clients(&FakeClient::stalling, {"s0"});
+  ASSERT_LE(health_rounds_until("s0", "sick"), 10);
+  tell_all_clients(&FakeClient::stalling, {});
+  shard("s0").queue = {};
+  health_rounds(25);
+  EXPECT_EQ(status_of("s0")["throttled"], false);
+  EXPECT_GT(status_of("s0")["primaries"], 0);
+}
+
 TEST_F(Sickness, AnEmptiedServerStaysAMemberHoweverItStalls) {
   begin(5);
   stall = 900ms;

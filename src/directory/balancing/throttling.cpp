@@ -86,6 +86,8 @@ void Throttling::observe() {
     const auto server = term_.table.servers().find(id);
     const bool is_gone =
         server == term_.table.servers().end() || server->second.record.process != known.process;
+    // Lost packets can pass for a full port, and sickness has a probation of its own.
+    if (!is_gone && server->second.is_sick()) known.port = {};
     const Instant until = std::max(known.cpu.until, known.port.until);
     if (is_gone || observed_ >= until) {
       known.limit.reset();
@@ -146,6 +148,7 @@ void Throttling::observe_ports() {
   const PortLoad usual{std::min(before.messages, usual_.messages), std::min(before.bytes, usual_.bytes)};
   for (const auto& [id, carried] : full.carried) {
     const ServerEntry& server = term_.table.servers().at(id);
+    if (server.is_sick()) continue;
     const auto is_busy = [&](const ShardEntry* shard) { return loads_.of(shard->id()).busy > kMostBusy; };
     if (term_.now() < case_of(server).cpu.until) {
       // Reads go through a backup too, and it has said why it is late.
