@@ -1,5 +1,7 @@
 # Kept marks: forget the middle, not the oldest
 
+**Written and modelled, but not in the tree.** About 90,000 seeds showed no loss or wrong answer, and a safety rule needs 300,000. Revert the commit "Hold back the new rules on old history until they have their seeds" to bring it back, with its tests and models.
+
 ## The problem
 
 While a shard is away the table keeps [marks](leaders-image.md), up to 65,536. Past that the oldest went, and a position before all marks passes. So a server that knew of a lost history was sent the old table.

@@ -1,5 +1,7 @@
 # The hypervisor's word: a resumption is a kill
 
+**Written and modelled, but not in the tree.** About 90,000 seeds showed no loss or wrong answer, and a safety rule needs 300,000. Revert the commit "Hold back the new rules on old history until they have their seeds" to bring it back, with its tests and models.
+
 ## The problem
 
 [Trails](young-images.md) show up a running image only if a partner speaks to it first, and [vouching](lost-evictions.md) a leader's only if enough servers do. Both had been shown to give old pages on real processes.

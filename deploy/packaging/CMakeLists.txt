@@ -26,7 +26,6 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${doc_folder} PATTERN _
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/deploy/ DESTINATION share/pagepool PATTERN "*_test.yml" EXCLUDE PATTERN systemd EXCLUDE
         PATTERN packaging EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/deploy/systemd/ DESTINATION lib/systemd/system)
-install(FILES 60-pagepool.rules DESTINATION lib/udev/rules.d)
 install(PROGRAMS pagepool-generator DESTINATION lib/systemd/system-generators)
 
 find_package(Python REQUIRED COMPONENTS Interpreter)

@@ -1,4 +1,4 @@
-# A spare that got pages vouches to the next leader
+# A spare that got pages vouches to the next leader (open)
 
 **Found by** a tester of [vouching](../lost-evictions.md), on real processes.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The head had only the last id that may vouch, and the spare's was older. The rest of the list came from the table.
 
-**Fix.** The head has the list itself. So the rebalancer no longer waits, which it did only to keep newcomers off that list.
+**Fix,** which is written and modelled, but not in the tree: the commit "Hold back the new rules on old history until they have their seeds" took it out, with its tests. The head has the list itself. So the rebalancer no longer waits, which it did only to keep newcomers off that list.
 
 **Test.** `Vouching.NorDoesOneOnAServerThatTheTableListsAsEvicted`, and the search `lost_evictions_and_spares`.
 

@@ -8,7 +8,6 @@
 #include "pagepool/pagepool.hpp"
 #include "runtime/links/handshake.h"
 #include "runtime/units.h"
-#include "runtime/vmclock.h"
 #include "service/etcd/etcd_store.h"
 #include "service/monitoring/directory_pages.h"
 
@@ -49,9 +48,7 @@ class DirectoryProcess {
  public:
   DirectoryProcess(const Invocation& call, const Config& config, const DirectoryEntry& own,
                    const EtcdCluster& etcd)
-      : generation_(own_generation(etcd.log)),
-        is_alone_(config.directories.size() == 1),
-        survey_(
+      : survey_(
             [call, config, own, etcd] {
               Config present = config;
               present.directories = with_present_members(etcd, call, own).members;
@@ -62,7 +59,6 @@ class DirectoryProcess {
         store_(etcd, [this](StoreAnswer answer) { deliver(std::move(answer)); }),
         directory_(endpoint_, store_, config.settings, own.name, random_value<uint64_t>(),
                    endpoint_.handshakes()) {
-    directory_.set_generation(generation_);
     directory_.set_keys(keys_in(config.credentials));
     directory_.set_survey([this] { return survey_.poll(); });
     endpoint_.listen(own.address);
@@ -101,12 +97,8 @@ class DirectoryProcess {
   bool has_stopped() {
     const auto [halted, stopped] =
         loop_.ask([this] { return std::pair(directory_.halted(), directory_.stopped()); }).get();
-    if (!halted) return stopped;
-    if (!generation_.has_ended()) throw Halted("the directory has halted: " + *halted);
-    // Other members bring its own up to date. Without any, only the servers know what has been lost.
-    if (!is_alone_) throw std::runtime_error(*halted);
-    throw Halted(
-        fmt::format("the directory has halted: {}. Start it again once every server can reach it", *halted));
+    if (halted) throw Halted("the directory has halted: " + *halted);
+    return stopped;
   }
 
  private:
@@ -117,8 +109,6 @@ class DirectoryProcess {
     });
   }
 
-  Generation generation_;
-  bool is_alone_;
   DirectorySurvey survey_;
   Loop loop_;
   Endpoint endpoint_;

@@ -17,8 +17,6 @@
 namespace pagepool {
 namespace {
 
-constexpr const char* kResumed = "this machine has resumed a snapshot";
-
 struct ServerOptions {
   std::string name = own_hostname();
   std::optional<std::string> zone;
@@ -216,7 +214,6 @@ class Stop {
     await_drain(admin, name_, [&] {
       signalled_ = signals_.wait(0s);
       chores_.run_if_due();
-      if (server_.was_resumed()) throw std::runtime_error(kResumed);
     });
     request.update({{"dry_run", true}, {"existing", true}});
     admin.call(request);  // Refused if the drain that ended was a successor's.
@@ -272,9 +269,9 @@ void reload_keys(const Invocation& call, Config& config, const ServerProcess& se
   }
 }
 
-/// Returns an errand, or none if the machine was resumed, or the process is to exit and give back its memory.
+/// Returns an errand, or none if the process is to exit and give back its memory.
 Evicted attend(const ServerProcess& server, Stop& stop, Chores& chores) {
-  for (bool ready = false; !server.was_resumed();) {
+  for (bool ready = false;;) {
     server.check_accepted();
     chores.run();
     if (!ready && every_shard(server, is_member)) {
@@ -282,9 +279,8 @@ Evicted attend(const ServerProcess& server, Stop& stop, Chores& chores) {
       ready = true;
     }
     if (const Evicted told = server.take_errand(); told.errand != Errand::kNone) return told;
-    if (stop.is_done()) break;
+    if (stop.is_done()) return {};
   }
-  return {};
 }
 
 Exit serve(const Invocation& call, const ServerOptions& options) {
@@ -313,11 +309,10 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   const StopSignals signals([&] { reload_keys(call, config, *running, log); });
   // A port in use must fail the start before any shard has joined.
   if (options.http) std::ignore = listen_on(*options.http);
-  bool was_resumed = false;
   for (bool may_read_again = !has_read_back;;) {
     const Parked parked = parking.state();
-    const ServerProcess& server = running.emplace(config, profile, !options.zone, options.listen.hostname,
-                                                  memory, parking, was_resumed);
+    const ServerProcess& server =
+        running.emplace(config, profile, !options.zone, options.listen.hostname, memory, parking);
     std::optional<HttpServer> http;
     if (options.http) http.emplace(*options.http, pages_of(server));
     const bool is_on_disk = parked.stop != 0 || parked.is_unparked;
@@ -336,12 +331,6 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
                   {parking, config, log, is_on_disk ? known_file : FileIdentity{}});
     Stop stop(config, server, profile.server, signals, chores, log, is_on_disk);
     const Evicted told = attend(server, stop, chores);
-    was_resumed = server.was_resumed();
-    if (was_resumed) {
-      log(fmt::format("{}, so the server starts again, and its pages are doubted", kResumed));
-      if (stop.is_asked()) std::ignore = raise(SIGTERM);
-      continue;
-    }
     const bool may_be_the_last = !parked.is_unparked && !every_shard(server, distrusts_nothing);
     // The next process then has nothing to read back.
     const bool awaits_the_cut = parked.stop != 0 && every_shard(server, has_never_joined);

@@ -32,17 +32,14 @@ class ServerProcess {
  public:
   /// `profile` is the whole server's: the shards divide its capacity, and take ports from that of its
   /// address. Throws Error, before any shard has joined the pool, if one of them cannot listen on
-  /// `listen_hostname`, or if the memory cannot be mapped or used. `was_resumed` is as in MachineFacts.
+  /// `listen_hostname`, or if the memory cannot be mapped or used.
   ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
-                const std::string& listen_hostname, MemoryFolder& memory, const Parking& parking,
-                bool was_resumed);
+                const std::string& listen_hostname, MemoryFolder& memory, const Parking& parking);
 
   [[nodiscard]] const std::vector<std::unique_ptr<ShardThread>>& shards() const { return shards_; }
   /// The random number by which the directory tells this process from others of its name.
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const Counterfoils& counterfoils() const { return counterfoils_; }
-  /// Whether the machine has resumed a snapshot, which ends the shards. StopSignals::wake() is called then.
-  [[nodiscard]] bool was_resumed() const { return generation_.has_ended(); }
   void set_credentials(const Credentials& credentials) const;
   void set_stopping(Stopping stopping) const;
   void set_keeping(const Keeping& keeping) const;
@@ -53,7 +50,6 @@ class ServerProcess {
   void check_accepted() const;
 
  private:
-  Generation generation_;  ///< First, so that all else is from within it.
   uint64_t id_ = random_value<uint64_t>();
   Counterfoils counterfoils_;
   BlockSupplier blocks_;

@@ -18,7 +18,6 @@ Directory::Directory(Network& network, Store& store, const Settings& settings, s
 Directory::~Directory() = default;
 
 void Directory::on_accept(LinkId link, Role role, Instant now) {
-  halt_if_resumed(now);
   if (!leader_ && role != Role::kOperator) {
     if (role == Role::kServer) log_->on_server_call(handshakes_.caller, now);
     seeker_links_.insert(link);
@@ -30,7 +29,6 @@ void Directory::on_accept(LinkId link, Role role, Instant now) {
 }
 
 void Directory::on_frame(LinkId link, const Frame& frame, Instant now) {
-  halt_if_resumed(now);
   if (seeker_links_.erase(link) > 0) {
     std::ignore = dispatch<Join>(frame, [&](const Join& join) {
       if (!directory::is_shut_out(table(), join)) log_->seekers().on_join(join, now);
@@ -44,14 +42,12 @@ void Directory::on_frame(LinkId link, const Frame& frame, Instant now) {
 }
 
 void Directory::on_close(LinkId link, CloseReason /*reason*/, Instant now) {
-  halt_if_resumed(now);
   if (seeker_links_.erase(link) > 0 || !leader_) return;
   leader_->on_close(link, now);
   tunnels_->on_close(link);
 }
 
 Instant Directory::on_turn(Instant now) {
-  halt_if_resumed(now);
   if (leader_) tunnels_->report_ended(*leader_, now);
   const Instant leader_due = leader_ ? leader_->on_turn(now) : kNever;
   const Instant log_due = log_->on_turn(now);
@@ -60,15 +56,8 @@ Instant Directory::on_turn(Instant now) {
 }
 
 void Directory::on_store(const StoreAnswer& answer, Instant now) {
-  halt_if_resumed(now);
   log_->on_answer(answer, now);
   if (leader_ && log_->leads()) leader_->on_commit();
-  follow_role(now);
-}
-
-void Directory::halt_if_resumed(Instant now) {
-  if (!generation_.has_ended() || halted()) return;
-  log_->halt("this machine has resumed a snapshot, so its etcd member may have lost changes");
   follow_role(now);
 }
 

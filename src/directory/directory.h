@@ -8,7 +8,6 @@
 #include "directory/log/key_history.h"
 #include "directory/store.h"
 #include "directory/survey.h"
-#include "protocol/generation.h"
 #include "protocol/levels.h"
 #include "protocol/machine.h"
 #include "protocol/settings.h"
@@ -53,8 +52,6 @@ class Directory final : public Machine {
   void set_survey(Survey survey) { survey_ = std::move(survey); }
   /// It does not lead while one of these is withdrawn.
   void set_keys(OwnKeys keys);
-  /// It halts once that has ended, before it acts on anything more.
-  void set_generation(Generation generation) { generation_ = generation; }
 
   [[nodiscard]] bool leads() const;
   /// Whether it has committed, or caught up with the log, within the last `takeover`.
@@ -77,13 +74,11 @@ class Directory final : public Machine {
 
  private:
   void follow_role(Instant now);
-  void halt_if_resumed(Instant now);
 
   Network& network_;
   const Handshakes& handshakes_;
   Settings settings_;
   Survey survey_;
-  Generation generation_;
   std::unique_ptr<ReplicatedLog> log_;
   std::unique_ptr<directory::Tunnels> tunnels_;  ///< The leader's network.
   std::unique_ptr<directory::Leader> leader_;    ///< Only while leading.

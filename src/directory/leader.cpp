@@ -110,7 +110,7 @@ Instant Leader::on_turn(Instant now) {
   // What is decided now rides on the commit that is about to start.
   LogWriter& log = log_.writer();
   if (!log.transaction()) {
-    planner_.run(clients_.last_readers());
+    planner_.run(clients_.last_readers(), is_vouched_);
     if (planner_.mover.due() == kNever) answer_calls();
     due = std::min(due, planner_.mover.due());
     if (planner_.repairer.is_behind() || planner_.returns.is_behind()) due = now;
@@ -130,8 +130,16 @@ Instant Leader::on_turn(Instant now) {
 void Leader::store_vouching() {
   // An image that nobody has joined again would otherwise pass its word on to a standby that they do reach.
   const bool is_heard = !term_.watch.has_gathered() || planner_.health.reports().hears_half();
-  log_.writer().set_vouched(is_heard && term_.is_vouched());
-  marks_.run();
+  is_vouched_ = term_.watch.is_vouched(term_.table);
+  log_.writer().set_vouched(is_heard && is_vouched_);
+  if (is_heard && is_vouched_) term_.watch.note_holders(term_.table);
+  // A shard that is away may come back with any mark since the last that it vouched for.
+  const auto is_away = [fate = term_.fates()](const auto& listed) {
+    return listed.second.evicted() && fate(listed.first) == transition::Fate::kAway;
+  };
+  const Contact* last = term_.watch.last_to_vouch();
+  if (last != nullptr && std::ranges::none_of(term_.table.shards(), is_away))
+    log_.writer().on_vouched(last->vouched);
 }
 
 std::string Leader::status() const {

@@ -3,7 +3,6 @@
 #include "directory/admin/admin.h"
 #include "directory/log/replicated_log.h"
 #include "directory/serving/layout_feed.h"
-#include "directory/serving/mark_keeper.h"
 #include "directory/serving/region_service.h"
 #include "directory/serving/shard_service.h"
 #include "directory/serving/table_events.h"
@@ -68,8 +67,8 @@ class Leader {
   TableEvents events_;
   AgentKeys agents_{term_.outbox};
   Admin admin_;
-  MarkKeeper marks_{term_, log_.writer()};
   Trigger vouching_;
+  bool is_vouched_ = false;  ///< As of the last tick.
   /// An answer takes a commit. While pages move these wait to share the beat's, which theirs would delay.
   std::vector<std::pair<LinkId, AdminCall>> calls_;
   /// Why to halt, once the commit with this number shows that we are not merely a deposed leader.

@@ -24,7 +24,7 @@ bool Planner::has_stopped() {
   return term_.now() >= stops_by_ || term_.watch.have_followed_runs(term_.table, moves_ended_at_);
 }
 
-void Planner::run(LastReaders& readers) {
+void Planner::run(LastReaders& readers, bool is_vouched) {
   mover.run();
   returns.run();
   // Before the repairs, so that a server leaves in the commit that gives its runs their new backups.
@@ -37,9 +37,10 @@ void Planner::run(LastReaders& readers) {
   if (!stopping_) {
     room_maker.run();
     drainer.run();
-    // A restart has its own plan for primaries, and would undo each swap at once.
-    if (!restarter.is_busy()) balancer.relieve();
-    balancer.run(room_maker.is_busy() || drainer.is_busy() || restarter.is_busy());
+    // A new server that had been given pages would vouch to the next leader. A restart has its own plan for
+    // primaries, and would undo each swap at once.
+    if (is_vouched && !restarter.is_busy()) balancer.relieve();
+    balancer.run(!is_vouched || room_maker.is_busy() || drainer.is_busy() || restarter.is_busy());
   } else if (term_.now() >= moves_end_by_) {
     mover.cancel_if([](Range /*range*/, const Move& /*move*/) { return true; });
   }

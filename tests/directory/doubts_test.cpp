@@ -15,7 +15,6 @@ class Doubts : public Stage {
     add_server("s2");
     run_for(2s);
     copying = false;
-    deliver(leader().directory, shard("s0").link, Report{.heartbeats = 10}, now);
     for (const char* name : {"s0", "s1"}) kill(name);
   }
 
@@ -55,33 +54,6 @@ TEST_F(Doubts, PartnersThatAreBothBackNeedNoWord) {
   revive("s1");
   EXPECT_TRUE(none_waits());
   EXPECT_EQ(status()["doubted_servers"], Json::array());
-}
-
-TEST_F(Doubts, NorDoesOneThatWasResumed) {
-  revive("s0", 1000, {.was_resumed = true});
-  EXPECT_TRUE(all_wait());
-  EXPECT_EQ(status()["awaited_servers"], Json::array({"s1"}));
-  revive("s1");
-  EXPECT_TRUE(none_waits());
-}
-
-TEST_F(Doubts, EvenIfItIsKnownToBeOld) {
-  revive("s0", 9, {.was_resumed = true});
-  ASSERT_EQ(declare("current", "s0")["ok"], true);
-  EXPECT_TRUE(all_wait());
-  revive("s1");
-  EXPECT_TRUE(none_waits());
-}
-
-TEST_F(Doubts, TwoThatWereResumedDo) {
-  revive("s0", 1000, {.was_resumed = true});
-  revive("s1", 1000, {.was_resumed = true});
-  kill_leader();
-  revive("s1");
-  EXPECT_TRUE(all_wait());
-  EXPECT_NE(status()["doubted_servers"], Json::array());
-  ASSERT_EQ(declare("current", "s0")["ok"], true);
-  EXPECT_TRUE(none_waits());
 }
 
 TEST_F(Doubts, ALastCopyWaitsForAWordOfItsOwn) {
@@ -219,10 +191,6 @@ class JoinThatIsBehind : public Stage {
 };
 
 TEST_F(JoinThatIsBehind, EvictsNoHealthyServer) { expect_only_its_link_to_close(shard("s0").join); }
-
-TEST_F(JoinThatIsBehind, IsToldTheCount) {
-  EXPECT_EQ(ask<HeardMore>(leader().connect(Role::kServer, now), shard("s0").join).heartbeats, 10);
-}
 
 TEST_F(JoinThatIsBehind, IsNotGivenAnIdThatHasWorked) {
   Join first = shard("s0").join;

@@ -106,24 +106,6 @@ TEST_F(Vouching, NorDoesARegionOnANewServer) {
   EXPECT_EQ(evictions_after_a_while(), 0);
 }
 
-// It has an old id, and had no part in the lost history.
-TEST_F(Vouching, NorDoesOneOnAServerThatTheTableListsAsEvicted) {
-  start_in("abcde");
-  pause({"s4"});
-  ASSERT_EQ(evictions_after_a_while(), 1);
-  ASSERT_EQ(server("s4").usage.copies, 0);
-  pause({"s0", "s2"});
-  start_cold();
-  set_state("s4", FakeShard::State::kRunning);
-  run_for(3s);
-  create("later", 1U << 16U);
-  ASSERT_GT(server("s4").usage.copies, 0);
-  kill_leader();
-  EXPECT_EQ(evictions_after_a_while(), 1);
-  start_cold();
-  EXPECT_EQ(evictions_after_a_while(), 1);
-}
-
 // With it, those two were the half that could evict the other three.
 TEST_F(Vouching, AnEmptyServerCountsAmongTheMissed) {
   start_in("abcde");

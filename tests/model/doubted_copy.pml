@@ -1,9 +1,7 @@
 /* One run: its survivor, its former replica and a partial backup. Each server may be killed, leave as planned, lose
  * its memory, or go back to an image of any earlier moment. The merge asserts that it serves the latest write, unless
  * both servers that had it went back to an image, or an operator gave a false word. It also asserts that no word is
- * needed once every copy is back, nor after a planned absence in which one server lost its memory.
- *
- * A hypervisor may tell a running server of its image. Two that were told lose no write either, but need a word. */
+ * needed once every copy is back, nor after a planned absence in which one server lost its memory. */
 
 #define SURVIVOR 0
 #define FORMER 1
@@ -13,10 +11,9 @@ byte latest, second = FORMER; /* `second` has the survivor's new writes, and `wi
 byte witness = FORMER;
 byte has[3], image[3];
 bool down[3], dead[3], went_back[3], declared[3], false_word;
-bool is_told[3];
 bool has_left[3], image_has_left[3]; /* The memory says that its id has ended. */
 
-bool is_virtual[3], has_counters, bare_metal; /* The setting is true only if no hypervisor hides, so each server knows. */
+bool is_virtual[3], bare_metal; /* The setting is true only if no hypervisor hides, so each server knows. */
 
 #ifdef WITHOUT_ASKING_THE_MACHINE
 #define MAY_GO_BACK(n) (!bare_metal)
@@ -39,16 +36,10 @@ bool is_virtual[3], has_counters, bare_metal; /* The setting is true only if no 
 #define OF_STAND_INS MAX((dead[FORMER] -> 0 : has[FORMER]), (dead[PARTIAL] -> 0 : has[PARTIAL]))
 
 #define BY_SURVIVOR SURE(SURVIVOR)
-#define RESUMED(n) (IS_LISTED(n) && is_told[n] && DOUBTED(n))
-#ifdef WITHOUT_REFUSING_TWO_IMAGES
-#define TWO_IMAGES false
-#else
-#define TWO_IMAGES (RESUMED(SURVIVOR) && (RESUMED(FORMER) || RESUMED(PARTIAL)))
-#endif
 #ifdef WITHOUT_WAITING_FOR_A_WORD
 #define BY_ALL ALIVE(SURVIVOR)
 #else
-#define BY_ALL (ALIVE(SURVIVOR) && ALIVE(FORMER) && ALIVE(PARTIAL) && !TWO_IMAGES)
+#define BY_ALL (ALIVE(SURVIVOR) && ALIVE(FORMER) && ALIVE(PARTIAL))
 #endif
 #ifdef WITHOUT_DOUBTING_STAND_INS
 #define BY_STAND_INS (dead[SURVIVOR] && ALIVE(FORMER) && ALIVE(PARTIAL))
@@ -56,8 +47,7 @@ bool is_virtual[3], has_counters, bare_metal; /* The setting is true only if no 
 #define BY_STAND_INS (dead[SURVIVOR] && SURE(FORMER) && SURE(PARTIAL))
 #endif
 
-#define UNSEEN (went_back[SURVIVOR] && went_back[witness] && !(is_told[SURVIVOR] && is_told[witness]))
-#define SERVE(version) assert(version == latest || false_word || UNSEEN)
+#define SERVE(version) assert(version == latest || false_word || (went_back[SURVIVOR] && went_back[witness]))
 
 inline befall(n) {
   if
@@ -71,7 +61,6 @@ inline befall(n) {
   :: d_step { /* Its new process is doubted afresh. */
        is_virtual[n] ->
        down[n] = true; went_back[n] = true; has[n] = image[n]; has_left[n] = image_has_left[n];
-       is_told[n] = has_counters;
 #ifndef WITHOUT_DOUBTING_EACH_PROCESS
        declared[n] = false
 #endif
@@ -86,7 +75,6 @@ init {
   :: d_step { bare_metal = true; is_virtual[SURVIVOR] = true }
   :: d_step { bare_metal = true; is_virtual[FORMER] = true; is_virtual[PARTIAL] = true }
   fi;
-  if :: !bare_metal -> has_counters = true :: skip fi;
   do
   :: d_step {
        latest < WRITES && !down[SURVIVOR] && !down[second] ->
@@ -103,7 +91,7 @@ init {
   :: !BY_SURVIVOR && BY_ALL -> SERVE(MAX(has[SURVIVOR], OF_STAND_INS))
   :: BY_STAND_INS -> SERVE(OF_STAND_INS)
   :: else ->
-     assert(dead[SURVIVOR] || dead[FORMER] || dead[PARTIAL] || TWO_IMAGES);
+     assert(dead[SURVIVOR] || dead[FORMER] || dead[PARTIAL]);
      assert(!(has_left[0] && has_left[1] && has_left[2]) || dead[0] + dead[1] + dead[2] > 1)
   fi
 }

@@ -2,28 +2,22 @@
  * image of the running leader, whose clock stood still, or under a directory that starts cold. Links break and are made
  * again, and standbys take over, at any time. Each server has a zone of its own.
  *
- * There are four members, of which those in EMPTY hold no page. With SERVERS at five, a spare joins once etcd has gone
- * back. It is new, or the table lists it as evicted. Any leader may give it pages, but not within a tick of its Join.
- * That search is of who counts, so there a link breaks only with its leader, and nothing happens before the image.
- *
  * No server that was left behind is promoted over one that went on. And a leader that has never gone back, nor seen
  * every link break, evicts as it did before.
  *
  * A server whose link lasts hears of an eviction, and the evicted one's link does not last. An image is of a leader
  * that its members have had the time to find, and it lives until it has missed them. Time counts the Joins. */
 
-#define FIRST 15
-#define SPARE 4
+#define ALL ((1 << SERVERS) - 1)
 #define IN(set, n) (((set) >> (n) & 1) == 1)
-#define SIZE(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
+#define SIZE(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 #define NEVER 255
 
 typedef Leader { byte linked[SERVERS], heard[SERVERS], seen, last_linked, began; bool began_vouched, is_new }
 Leader leader, image;
-byte now, is_up = FIRST, has_lasted = FIRST, left_behind, knowing;
-byte members = FIRST, holders = FIRST & ~EMPTY, vouchers = FIRST & ~EMPTY;
+byte now, is_up = ALL, has_lasted = ALL, left_behind, knowing;
 bool has_image, went_back, is_vouched = true, stored = true, is_fresh_image;
-byte s, from, vouching, unheard, missed;
+byte s, from, vouching, missed;
 
 inline copy(to, other) {
   for (s : 0 .. SERVERS - 1) { to.linked[s] = other.linked[s]; to.heard[s] = other.heard[s] }
@@ -32,72 +26,45 @@ inline copy(to, other) {
 }
 
 inline weigh() {
-  from = leader.last_linked;
+  from = leader.last_linked; vouching = 0;
 #ifndef WITHOUT_A_LASTING_LINK
   for (s : 0 .. SERVERS - 1) {
-    if
-    :: IN(members, s) && leader.heard[s] >= leader.last_linked && leader.linked[s] < from -> from = leader.linked[s]
-    :: else
-    fi
+    if :: leader.heard[s] >= leader.last_linked && leader.linked[s] < from -> from = leader.linked[s] :: else fi
   }
 #endif
 #ifdef WITHOUT_HEARING_SINCE_A_RETURN
   from = 0;
 #endif
   for (s : 0 .. SERVERS - 1) {
-    if
-    :: (IN(leader.seen, s) || leader.began_vouched) && leader.heard[s] >= from -> vouching = vouching | 1 << s
-    :: else
-    fi
+    if :: (IN(leader.seen, s) || leader.began_vouched) && leader.heard[s] >= from -> vouching++ :: else fi
   }
-  unheard = members & ~vouching;
-#ifdef WITHOUT_MISSING_THE_EMPTY
-  unheard = unheard & holders;
-#endif
-#ifdef WITHOUT_A_LIST
-  vouching = vouching & holders;
-#else
-  vouching = vouching & vouchers;
-#endif
 #ifdef WITHOUT_A_MAJORITY
-  is_vouched = SIZE(vouching) >= SIZE(unheard);
+  is_vouched = 2 * vouching >= SERVERS;
 #else
-  is_vouched = (unheard & holders) == 0 || SIZE(unheard) <= 1 || SIZE(vouching) > SIZE(unheard);
+  is_vouched = 2 * vouching > SERVERS || SERVERS - vouching <= 1;
 #endif
-  s = 0; from = 0; vouching = 0; unheard = 0
+  s = 0; from = 0; vouching = 0
 }
 
-/* The head has the list whenever it says that the history is not vouched for. */
 inline take_over(inherits) {
-#ifdef WITHOUT_STORING_THE_LIST
-  vouchers = holders;
-#else
-  vouchers = (stored -> holders : vouchers);
-#endif
   now++; leader.began = now; leader.began_vouched = inherits; leader.is_new = true;
   leader.seen = 0; leader.last_linked = 0; is_up = 0; has_lasted = 0;
   for (s : 0 .. SERVERS - 1) { leader.linked[s] = NEVER; leader.heard[s] = now }
   stored = leader.began_vouched; weigh()
 }
 
-#define HEARS_HALF (!went_back || SIZE(is_up & ~knowing) * 2 >= SIZE(members))
-
-inline tick() { stored = is_vouched; vouchers = (is_vouched -> holders : vouchers); weigh() }
-
 /* One that knows better halts the leader, so it is never heard. */
 #define IS_HEARD(n) (!went_back || !IN(knowing, n))
-#define MAY_CHANGE (now < JOINS && (SERVERS == SPARE || went_back))
 
 inline act(n) {
   if
-  :: d_step { SERVERS == SPARE && IN(is_up, n) && IS_HEARD(n) -> leader.heard[n] = now; weigh() }
+  :: d_step { IN(is_up, n) && IS_HEARD(n) -> leader.heard[n] = now; weigh() }
   :: d_step {
-       IS_HEARD(n) && MAY_CHANGE && (SERVERS == SPARE || !IN(is_up, n)) ->
+       IS_HEARD(n) && now < JOINS ->
        now++; is_up = is_up | 1 << n; has_lasted = has_lasted & ~(1 << n); leader.heard[n] = now;
-       leader.linked[n] =
-           (leader.began_vouched && leader.is_new && IN(members & ~leader.seen, n) -> leader.began : now);
+       leader.linked[n] = (leader.began_vouched && leader.is_new && !IN(leader.seen, n) -> leader.began : now);
        leader.last_linked = (leader.linked[n] > leader.last_linked -> leader.linked[n] : leader.last_linked);
-       leader.seen = leader.seen | 1 << n; members = members | 1 << n; weigh()
+       leader.seen = leader.seen | 1 << n; weigh()
      }
   fi
 }
@@ -105,14 +72,13 @@ inline act(n) {
 /* The others have just accused them. */
 inline evict() {
   if
-  :: SIZE(missed) * 2 <= SIZE(members) && (members & ~missed & ~is_up) == 0 &&
-     (!went_back || (knowing & ~missed) == 0) ->
-     for (s : 0 .. SERVERS - 1) { if :: IN(members & ~missed, s) -> leader.heard[s] = now :: else fi }
+  :: SIZE(missed) * 2 <= SERVERS && (ALL & ~missed & ~is_up) == 0 && (!went_back || (knowing & ~missed) == 0) ->
+     for (s : 0 .. SERVERS - 1) { if :: !IN(missed, s) -> leader.heard[s] = now :: else fi }
      weigh();
      assert(is_vouched || went_back || (has_lasted & ~missed) == 0);
      if
      :: is_vouched && went_back -> assert((left_behind & ~missed) == 0 || (knowing & missed) == 0)
-     :: is_vouched && !went_back && has_image -> left_behind = missed; knowing = FIRST & ~missed; is_up = is_up & knowing
+     :: is_vouched && !went_back && has_image -> left_behind = missed; knowing = ALL & ~missed; is_up = is_up & knowing
      :: else
      fi
   :: else
@@ -121,7 +87,7 @@ inline evict() {
 }
 
 init {
-  leader.seen = FIRST;
+  leader.seen = ALL;
 end:
   do
   :: knowing == 0 || went_back ->
@@ -130,20 +96,16 @@ end:
      :: act(1)
      :: act(2)
      :: act(3)
-#if SERVERS > SPARE
-     :: act(SPARE)
-     :: d_step { IN(is_up & ~holders, SPARE) && HEARS_HALF -> tick(); holders = holders | 1 << SPARE; weigh() }
-#endif
      :: atomic { if :: missed = 1 :: missed = 3 :: missed = 6 :: missed = 12 fi; evict() }
      :: d_step { leader.is_new -> leader.is_new = false }
      :: d_step { !has_image && !leader.is_new -> has_image = true; copy(image, leader) }
      :: d_step { is_fresh_image -> is_fresh_image = false; stored = false }
 #ifdef WITHOUT_STORING_THE_LACK
-     :: d_step { MAY_CHANGE && !is_fresh_image -> take_over(true) }
+     :: d_step { now < JOINS && !is_fresh_image -> take_over(true) }
 #else
-     :: d_step { MAY_CHANGE && !is_fresh_image -> take_over(stored) }
+     :: d_step { now < JOINS && !is_fresh_image -> take_over(stored) }
 #endif
-     :: d_step { HEARS_HALF -> tick() }
+     :: d_step { (!went_back || SIZE(is_up & ~knowing) * 2 >= SERVERS) -> stored = is_vouched }
      fi
   :: d_step {
        knowing != 0 && !went_back ->

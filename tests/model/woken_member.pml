@@ -3,14 +3,14 @@
  *
  * A healthy member must never be evicted for a Join, nor refused on its latest link, nor doubted. An image must be
  * neither taken back nor believed if the leader has heard a count from over a heartbeat after it, however long the
- * image runs before it joins. It leaves at the answer to its Join, which no healthy member does. */
+ * image runs before it joins. */
 
 #define NONE 255
 
 byte beats, told, heard, latest_join = NONE, earlier_join = NONE;
 bool joined = true, may_count_on, answer, is_evicted;
 byte image_beats, image_told;
-bool has_left, has_image, image_may_count_on, went_back;
+bool has_image, image_may_count_on, went_back;
 
 inline judge(count, is_latest) {
   if
@@ -25,15 +25,11 @@ inline judge(count, is_latest) {
 #ifdef WITHOUT_ONLY_CLOSING
      assert(went_back); is_evicted = true;
 #endif
-#ifndef WITHOUT_TELLING
-     has_left = is_latest && told < heard;
-#endif
-     assert(has_left == (went_back && is_latest));
      assert(went_back || !is_latest)
 #endif
   :: else -> if :: is_latest -> assert(!went_back); joined = true; may_count_on = true :: else fi
   fi;
-  count = NONE; has_left = false
+  count = NONE
 }
 
 init {

@@ -92,18 +92,6 @@ TEST_F(RunningImage, LeavesIfAShardThatItHasNeverKnownNamesAFootprint) {
   expect_to_have_left();
 }
 
-TEST_F(RunningImage, LeavesIfTheLeaderHasHeardMoreHeartbeatsThanItHasHad) {
-  join(pair(kSelf, kSecond, 1));
-  tell(directory(), HeardMore{1000});
-  expect_to_have_left();
-}
-
-TEST_F(RunningImage, ButNotIfItsJoinWasOnlyLate) {
-  join(pair(kSelf, kSecond, 1));
-  tell(directory(), HeardMore{0});
-  EXPECT_NE(shard_.context(), nullptr);
-}
-
 TEST_F(RunningImage, TakesNoGrantFromAPeerThatHasOneMoreFootprint) {
   join(pair(kSelf, kSecond, 1));
   read(client_, 1);

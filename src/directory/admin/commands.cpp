@@ -154,7 +154,6 @@ Json Admin::declare_current(const Fields& fields) {
   fields.allow({"server", "servers"});
   const Servers named = find_servers(fields);
   for (const ServerEntry* server : named) {
-    if (term_.unchecked_servers.contains(server->record.id)) continue;
     if (!server->is_complete() || !term_.watch.is_in_touch(*server)) {
       throw Rejection("refused",
                       fmt::format("{} is not in service: start it with its memory first", server->name()));

@@ -39,9 +39,8 @@ Json awaited_servers(const Term& term) {
   const transition::Fates fate = term.fates();
   absl::btree_set<std::string> names;
   const auto add_if_away = [&](ShardId shard) {
-    if (!term.table.shards().contains(shard)) return;
-    if (fate(shard) == transition::Fate::kAway ||
-        (fate(shard) == transition::Fate::kOld && term.table.shard(shard).record.is_old))
+    if (term.table.shards().contains(shard) &&
+        (fate(shard) == transition::Fate::kAway || fate(shard) == transition::Fate::kOld))
       names.insert(term.table.shard(shard).server->name());
   };
   absl::btree_set<ShardId> short_of_backups;
@@ -130,18 +129,15 @@ Json servers_that_report(const Term& term, bool Keeping::*trouble) {
   return names;
 }
 
-Json members_among(const Term& term, const absl::btree_set<ServerId>& servers) {
-  Json names = Json::array();
-  for (const auto& [id, server] : term.table.servers()) {
-    if (!server.members.empty() && servers.contains(id)) names.push_back(server.name());
-  }
-  return names;
-}
-
 /// They joined before the pool required zones. Only from level 7 on is it sure that an operator has said no.
 Json servers_without_zones(const Term& term) {
   const bool needs_zones = term.settings.require_zones || term.format_level() < kLevel7;
-  return needs_zones ? members_among(term, term.guests_without_zones) : Json::array();
+  Json names = Json::array();
+  for (const auto& [id, server] : term.table.servers()) {
+    if (needs_zones && !server.members.empty() && term.guests_without_zones.contains(id))
+      names.push_back(server.name());
+  }
+  return names;
 }
 
 }  // namespace
@@ -170,7 +166,6 @@ Json Admin::status(uint64_t roll_call) const {
               {"servers_with_deleted_memory", servers_that_report(term_, &Keeping::is_deleted)},
               {"servers_with_foreign_files", servers_that_report(term_, &Keeping::has_foreign_file)},
               {"servers_without_zones", servers_without_zones(term_)},
-              {"servers_without_vmclock", members_among(term_, term_.guests_without_counters)},
               {"servers_short_of_memory", servers_short_of_memory(table)},
               {"bare_metal", term_.settings.bare_metal},
               {"evictions_stopped", alert.empty() ? Json() : Json(alert)},

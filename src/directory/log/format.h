@@ -32,11 +32,11 @@ struct Head {
   std::string leader;
   bool resigned = false;
   SnapshotName snapshot;
-  uint64_t logged_bytes = 0;       ///< Since the snapshot's index.
-  uint32_t level = 1;              ///< The pool's format level. Release 0.1.0 recorded none.
-  KeyHistory keys;                 ///< Level 7.
-  bool is_unvouched = false;       ///< Level 7. Too few servers have shown that etcd has lost no history.
-  std::vector<ServerId> vouchers;  ///< With that: as LogWriter::vouchers().
+  uint64_t logged_bytes = 0;  ///< Since the snapshot's index.
+  uint32_t level = 1;         ///< The pool's format level. Release 0.1.0 recorded none.
+  KeyHistory keys;            ///< Level 7.
+  bool is_unvouched = false;  ///< Level 7. Too few servers have shown that etcd has lost no history.
+  ServerId last_voucher{};    ///< With that: later servers have come since, and show nothing.
 };
 
 /// One commit of the log, or one chunk of a snapshot.

@@ -29,9 +29,6 @@ class LogWriter {
   void on_vouched(uint64_t index) { vouched_ = std::max(vouched_, index); }
   /// For Head::is_unvouched.
   void set_vouched(bool is_vouched);
-  /// The servers that held replicas when the history was last vouched for, in order. Any other may have come
-  /// since etcd went back, and would vouch for anything.
-  [[nodiscard]] std::span<const ServerId> vouchers() const { return vouchers_; }
   /// The pool's format level rises with the commit that completes what has been recorded so far.
   void raise_level(uint32_t level);
   [[nodiscard]] uint32_t level() const { return level_; }
@@ -91,7 +88,6 @@ class LogWriter {
   std::optional<std::string> stored_head_;
   uint64_t snapshot_log_bytes_;
   Levels supported_;
-  std::vector<ServerId> vouchers_;
   uint32_t level_ = head_.level;
   std::deque<Batch> queue_;
   std::optional<StoreTransaction> transaction_;

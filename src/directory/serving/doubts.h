@@ -6,11 +6,10 @@
 
 namespace pagepool::directory {
 
-/// Sets `may_be_old`, `was_resumed` and `is_old` of `former`, whose copies the joining shard has.
+/// Sets `may_be_old` and `is_old` of `former`, whose copies the joining shard has.
 void note_freshness(ShardRecord& former, const Join& join, const Term& term);
-/// The most that a leader has heard from that member.
-[[nodiscard]] uint64_t heartbeats_of(const Term& term, const ShardEntry& member);
-/// Whether the Join has fewer. Then it has been overtaken, or is from an old image of its machine.
+/// Whether the Join has fewer heartbeats than a leader has heard from that member. Then it has been
+/// overtaken, or is from an old image of its machine.
 [[nodiscard]] bool is_behind(const Term& term, const ShardEntry& member, const Join& join);
 /// The servers whose word from an operator would end the wait of some pages.
 [[nodiscard]] std::vector<std::string> doubted_servers(const Term& term);

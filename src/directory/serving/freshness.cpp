@@ -14,8 +14,7 @@ Freshness judge_memory(const ShardRecord& former, const Join& join, bool bare_me
   if (still_runs) return join.machine.has_gone_back ? Freshness::kOld : Freshness::kCurrent;
   // The setting says only that no hypervisor hides.
   if (bare_metal && !join.machine.may_be_virtual) return Freshness::kCurrent;
-  if ((join.heartbeats & kFinalBit) != 0) return Freshness::kCurrent;
-  return join.machine.was_resumed ? Freshness::kResumed : Freshness::kDoubted;
+  return (join.heartbeats & kFinalBit) != 0 ? Freshness::kCurrent : Freshness::kDoubted;
 }
 
 }  // namespace pagepool::directory

@@ -9,7 +9,6 @@ namespace pagepool::directory {
 enum class Freshness : uint8_t {
   kCurrent,
   kDoubted,  ///< Nothing shows whether its machine has gone back to an image.
-  kResumed,  ///< It has resumed one, which may lack nothing.
   kOld,
   kAsBefore,  ///< The Join says nothing new of that id.
 };

@@ -7,10 +7,9 @@ namespace pagepool::directory {
 void MachineZones::on_join(ServerId server, const Join& join) {
   absl::erase_if(sites_, [&](const auto& site) { return !term_.table.servers().contains(site.first); });
   sites_[server] = {join.boot, join.zone_is_default};
-  for (auto* guests : {&term_.guests_without_zones, &term_.guests_without_counters})
-    absl::erase_if(*guests, [&](ServerId id) { return id == server || !sites_.contains(id); });
+  absl::erase_if(term_.guests_without_zones,
+                 [&](ServerId id) { return id == server || !sites_.contains(id); });
   if (join.machine.may_be_virtual && join.zone_is_default) term_.guests_without_zones.insert(server);
-  if (join.machine.may_be_virtual && !join.machine.has_counter) term_.guests_without_counters.insert(server);
   if (join.boot == 0) return;
   std::vector<ServerId> housemates;
   for (const auto& [id, site] : sites_) {

@@ -31,7 +31,6 @@ class ShardService {
     bool is_explained = false;
   };
 
-  [[nodiscard]] bool waits_unchecked(const Join& join);
   void note_offer(const Join& join);
   /// Admits a shard that has no id, turns it away, or holds its Join.
   void consider(LinkId link, const Join& join);

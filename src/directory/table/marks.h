@@ -15,14 +15,11 @@ class Marks {
   static constexpr size_t kMost = 65536;
 
   void take(const Mark& mark);
-  /// Those that only positions in `indexes` have. A mark of zero stands for each gap.
-  void forget(Range indexes);
 
   /// Zero if there is none.
   [[nodiscard]] uint32_t last() const { return all_.empty() ? 0 : all_.back().hash; }
-  /// True also if the position has no mark, is older than those that are kept, or is in a gap.
+  /// True also if the position has no mark, or is older than those that are kept.
   [[nodiscard]] bool agree_with(Position position) const;
-  [[nodiscard]] bool is_in_gap(Position position) const;
   /// Those that positions from `index` on have had, but for the last.
   [[nodiscard]] std::vector<uint32_t> earlier_from(uint64_t index) const;
   [[nodiscard]] const std::deque<Mark>& in_order() const { return all_; }

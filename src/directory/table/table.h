@@ -247,7 +247,6 @@ class Table {
   void take(const Pin& pin);
   void take(const BeginTerm& begin) { terms_.push_back(begin.start); }
   void take(const Mark& mark) { marks_.take(mark); }
-  void take(const ForgetMarks& forget) { marks_.forget(forget.indexes); }
   void take(const Totals& totals);
   void take(const EventRecord& event);
   void take(const TimeLed& time) { time_led_ = time; }

@@ -50,16 +50,11 @@ class Term {
   StopCall stop_call;
   /// The servers that may be in virtual machines and were given no zone, by their last Joins.
   absl::btree_set<ServerId> guests_without_zones;
-  absl::btree_set<ServerId> guests_without_counters;  ///< Likewise, those that are told of no resumption.
-  /// The servers that have come with a position in a gap of the marks, and whether each is declared current.
-  absl::btree_map<ServerId, bool> unchecked_servers;
 
   /// Whether it is drained until an operator says otherwise.
   [[nodiscard]] bool stays_drained(const ServerEntry& server) const {
     return server.is_draining() && !server.record.drain.until_restart;
   }
-
-  [[nodiscard]] bool is_vouched() const { return watch.is_vouched(table, log_.vouchers()); }
 
   /// What to wait for: the settings, or longer ones that someone may still go by.
   [[nodiscard]] LeaseLengths longest() const;

@@ -22,15 +22,12 @@ using UnixStream = asio::local::stream_protocol;
 constexpr size_t kBufferBytes = size_t{16} << 10U;
 /// After this, a leader that is sending its database is taken to be gone.
 constexpr Duration kLongestSilence = 30s;
-/// Well within etcd's timeout for an election, since etcd dials its peers itself.
-constexpr Duration kBetweenLooks = 20ms;
 
 /// Where one port's connections lead.
 struct Destination {
   std::string folder;
   UnixStream::endpoint etcd;
   EtcdFront::BeginCheck begin_check;
-  Generation generation;
 };
 
 struct Inside {
@@ -66,7 +63,7 @@ using Completion = std::function<void(error_code, size_t)>;
 /// Goes on with `next`, or closes the passage after an error.
 Completion unless_failed(const std::shared_ptr<Passage>& passage, std::function<void(size_t)> next) {
   return [passage, next = std::move(next)](error_code error, size_t size) {
-    error || passage->destination.generation.has_ended() ? passage->close() : next(size);
+    error ? passage->close() : next(size);
   };
 }
 
@@ -221,26 +218,17 @@ class EtcdFront::Port {
 };
 
 struct EtcdFront::Parts {
-  void watch_generation() {
-    if (generation.has_ended()) return events.stop();
-    next_look.expires_after(kBetweenLooks);
-    next_look.async_wait([this](error_code /*cancelled*/) { watch_generation(); });
-  }
-
   Descriptor sockets;
   asio::ssl::context tls{asio::ssl::context::tls_server};
   BeginCheck begin_check;
-  Generation generation;
   asio::io_context events{1};
-  asio::steady_timer next_look{events};
   std::list<Port> ports;
 };
 
 EtcdFront::EtcdFront(const EtcdCertificate& certificate, const std::filesystem::path& sockets,
-                     BeginCheck begin_check, Generation generation)
+                     BeginCheck begin_check)
     : parts_(std::make_unique<Parts>()) {
   parts_->begin_check = std::move(begin_check);
-  parts_->generation = generation;
   remove_all(sockets);  // etcd does not replace those of one that was killed.
   create_directories(sockets);
   permissions(sockets, std::filesystem::perms::owner_all);
@@ -256,16 +244,11 @@ EtcdFront::~EtcdFront() = default;
 void EtcdFront::listen(const Address& address, const char* socket) {
   // The folder's own path may be longer than a socket's can be.
   const std::string folder = fmt::format("/proc/self/fd/{}", parts_->sockets.get());
-  parts_->ports.emplace_back(
-      parts_->events, parts_->tls, address,
-      Destination{folder, {folder + '/' + socket}, parts_->begin_check, parts_->generation});
+  parts_->ports.emplace_back(parts_->events, parts_->tls, address,
+                             Destination{folder, {folder + '/' + socket}, parts_->begin_check});
 }
 
-void EtcdFront::run() {
-  if (parts_->generation.is_counted()) parts_->watch_generation();
-  parts_->events.run();
-}
-
+void EtcdFront::run() { parts_->events.run(); }
 void EtcdFront::stop() { parts_->events.stop(); }
 
 }  // namespace pagepool

@@ -5,7 +5,6 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/generation.h"
 #include "runtime/config.h"
 #include "runtime/system.h"
 #include "service/etcd/certificate.h"
@@ -29,10 +28,8 @@ class EtcdFront {
   using BeginCheck = std::function<Verdict(const Descriptor&)>;
 
   /// Makes the folder `sockets` anew, for its owner alone. The member's etcd must not be running. A leader's
-  /// database is kept there, and etcd hears of it only once it has passed. Once `generation` has ended
-  /// nothing more passes, and run() returns.
-  EtcdFront(const EtcdCertificate& certificate, const std::filesystem::path& sockets, BeginCheck begin_check,
-            Generation generation = {});
+  /// database is kept there, and etcd hears of it only once it has passed.
+  EtcdFront(const EtcdCertificate& certificate, const std::filesystem::path& sockets, BeginCheck begin_check);
   ~EtcdFront();
   EtcdFront(const EtcdFront&) = delete;
   EtcdFront& operator=(const EtcdFront&) = delete;

@@ -11,7 +11,6 @@
 #include "pagepool/pagepool.hpp"
 #include "runtime/links/sockets.h"
 #include "runtime/system.h"
-#include "runtime/vmclock.h"
 #include "service/etcd/disk_check.h"
 #include "service/etcd/member_process.h"
 #include "service/etcd/members.h"
@@ -409,11 +408,10 @@ class Guard {
 void run_etcd_member(const EtcdCluster& cluster, const DirectoryEntry& own, bool alone) {
   if (own.etcd_data.empty())
     throw Error(Status::invalid, fmt::format("directory {} needs etcd_data", own.name));
-  const Generation generation = own_generation(cluster.log);
   if (alone) {
     Guard(cluster, own).prepare_to_start_alone();
     commit_whole_log(MemberFolders(own.etcd_data).voter);
-    become_voter(cluster, own, generation, {"--force-new-cluster=true"});
+    become_voter(cluster, own, {"--force-new-cluster=true"});
   }
   EtcdCluster joined = cluster;
   std::optional<std::string> token;
@@ -421,7 +419,7 @@ void run_etcd_member(const EtcdCluster& cluster, const DirectoryEntry& own, bool
     cluster.log(fmt::format("another disk is now at {}: beginning again", own.etcd_data.string()));
   joined.token = *token;
   cluster.log("starting etcd");
-  become_voter(joined, own, generation);
+  become_voter(joined, own);
 }
 
 }  // namespace pagepool

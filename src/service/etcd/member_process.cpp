@@ -155,8 +155,7 @@ void become_owner_of_disk(const DirectoryEntry& own) {
     throw_errno("cannot become the user who owns " + own.etcd_data.string());
 }
 
-void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, Generation generation,
-                  const Arguments& more_flags) {
+void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
   Arguments arguments = voter_command(cluster, own);
   arguments.insert(arguments.end(), more_flags.begin(), more_flags.end());
   const std::filesystem::path data = MemberFolders(own.etcd_data).voter;
@@ -170,7 +169,7 @@ void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, Generat
   if (may_lie_in_memory(data.parent_path())) arguments.back() += fmt::format(",{}", kInMemoryUrl);
   Arguments environment = clean_environment();
   const std::filesystem::path sockets = MemberFolders(own.etcd_data).sockets;
-  EtcdFront front(certificate_of(own, cluster.secret), sockets, begin_check_of_database, generation);
+  EtcdFront front(certificate_of(own, cluster.secret), sockets, begin_check_of_database);
   front.listen(own.etcd_client, EtcdFront::kClientSocket);
   front.listen(own.etcd_peer, EtcdFront::kPeerSocket);
   const Descriptor lifeline = fork_front(front);

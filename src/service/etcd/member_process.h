@@ -53,9 +53,8 @@ void become_owner_of_disk(const DirectoryEntry& own);
                                                      const std::string& initial_cluster, bool joins);
 
 /// Replaces this process with etcd as a voter, so that signals and exit codes are etcd's own.
-/// Its front is a child process, and each of the two ends with the other. Both end with `generation`, in
-/// which the member must have been found fit to vote.
-[[noreturn]] void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, Generation generation,
+/// Its front is a child process, and each of the two ends with the other.
+[[noreturn]] void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own,
                                const std::vector<std::string>& more_flags = {});
 
 /// etcd beside the guard, leaving the member's client port free. It ends with this object, or with the thread

@@ -3,7 +3,6 @@
 import ctypes
 import os
 import re
-import struct
 from pathlib import Path
 
 from tests.faults.harness.waiting import log
@@ -38,23 +37,8 @@ def descriptors(proc: Path) -> dict[str, str]:
 
 
 def private_spans(proc: Path) -> list[tuple[int, int]]:
-    """With a server's counterfoils, which it would distrust if they were written as a file."""
-    found = re.findall(r"(?m)^(\w+)-(\w+) rw-(?:p |s .*/counterfoils$)", (proc / "maps").read_text())
+    found = re.findall(r"(\w+)-(\w+) rw-p ", (proc / "maps").read_text())
     return [(int(first, 16), int(end, 16)) for first, end in found]
-
-
-class VmClock:
-    """A file that stands in for the device by which a hypervisor says that it has resumed a snapshot."""
-
-    def __init__(self, path: Path) -> None:
-        self.path = path
-        self.generation = 0
-        path.write_bytes(struct.pack("<4sI16xQ", b"VCLK", 4096, 1 << 8).ljust(4096, b"\0"))
-
-    def count_resumption(self) -> None:
-        self.generation += 1
-        with self.path.open("r+b", 0) as file:
-            os.pwrite(file.fileno(), struct.pack("<Q", self.generation), 104)
 
 
 class Image:

@@ -11,7 +11,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from tests.faults.harness.image import VmClock
 from tests.faults.harness.network import Network, address_of
 from tests.faults.harness.process import Process
 from tests.faults.harness.waiting import PATIENCE, log, require, wait_for
@@ -43,7 +42,6 @@ class Shape:
     settings: dict[str, int | str] = field(default_factory=dict)
     server_options: tuple[str, ...] = ()
     stopping_clocks: bool = False
-    has_vmclocks: bool = False
 
 
 class Pool:
@@ -52,7 +50,6 @@ class Pool:
         self.shape = shape
         self.network = network
         self.processes: dict[str, Process] = {}
-        self.vmclocks: dict[str, VmClock] = {}
         self.servers: list[str] = []
         self.last_status: Json = {}
 
@@ -83,10 +80,6 @@ class Pool:
 
     def launch(self, name: str, machine: str, *command: object, stopping_clock: bool = False) -> Process:
         library = self.site.build / "libstopped_clock.so" if stopping_clock else None
-        if self.shape.has_vmclocks:
-            if machine not in self.vmclocks:
-                self.vmclocks[machine] = VmClock(self.site.folder / f"{machine}.vmclock")
-            command = ("env", f"PAGEPOOL_VMCLOCK={self.vmclocks[machine].path}", *command)
         self.processes[name] = Process(name, self.network.enter(machine) + [str(word) for word in command],
                                        self.site.folder, library)
         return self.processes[name]

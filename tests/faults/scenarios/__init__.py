@@ -67,8 +67,6 @@ PLAIN: list[Scenario] = [
     agents.guests_scribble_flood_and_die,
     images.running_image_resumed,
     images.young_image_resumed,
-    images.told_image_beside_a_kill,
-    images.every_machine_saved_and_resumed,
     images.leaders_image_resumed,
     lives.pool_made_again,
     lives.pool_made_again_under_nbdkit,

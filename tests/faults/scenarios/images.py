@@ -1,8 +1,6 @@
 """A machine goes back to a snapshot in which its server or its directory was running."""
 
 import re
-import signal
-import time
 
 from tests.faults.harness import etcd
 from tests.faults.harness.image import Image
@@ -60,73 +58,6 @@ def young_image_resumed(trial: Trial) -> None:
     server.resume()
     trial.sweep()
     await_leaving(server)
-    trial.finish()
-
-
-def told_image_beside_a_kill(trial: Trial) -> None:
-    """A backup goes back by a few writes as its primary is killed, so only its hypervisor can tell it."""
-    pool = trial.start(Shape(servers=2, shards=1, memory=("16MiB",) * 2, pages=1, has_vmclocks=True,
-                             settings={"heartbeat": "1s", "silence": "4s", "host_lease": "30s"}))
-    require(pool.status()["servers_without_vmclock"] == [], "a server has not found its counter")
-    primary, backup = (pool[pool.locate(0)[role]] for role in ("primary", "backup"))
-    # A new client would make the leader hear from the backup.
-    client = trial.load("h1", "--hosts", 1, hot=[0])
-
-    def pause_at_rest() -> None:
-        for process in (client.process, primary, backup):
-            process.pause()
-            time.sleep(0.02)
-
-    def resume_all() -> None:
-        for process in (backup, primary, client.process):
-            process.resume()
-
-    def go_back() -> bool:
-        pause_at_rest()
-        image = Image(backup.proc)
-        resume_all()
-        time.sleep(0.05)
-        pause_at_rest()
-        if fits := image.fits():
-            image.put_back()
-        else:
-            resume_all()
-        return fits
-
-    wait_for("an image that can be put back", go_back)
-    pool.vmclocks[backup.name].count_resumption()
-    primary.kill_process()
-    backup.resume()
-    client.process.resume()
-    wait_for("an eviction", lambda: int(pool.status()["evictions"]))
-    time.sleep(0.5)
-    primary.start()
-    trial.finish()
-
-
-def every_machine_saved_and_resumed(trial: Trial) -> None:
-    """Nothing is lost, but any two images may lack the same write, so that takes an operator's word."""
-    pool = trial.start(Shape(servers=2, memory=("64MiB",) * 2, has_vmclocks=True))
-    restarted = [pool[name] for directory in DIRECTORIES for name in (f"etcd-{directory}", directory)]
-    for process in restarted:
-        process.meant_to_run = False
-    for name in pool.servers:
-        pool[name].pause()
-    for vmclock in pool.vmclocks.values():
-        vmclock.count_resumption()
-    for name in pool.servers:
-        pool[name].resume()
-    for process in restarted:
-        # The units start a directory again after any code but 1.
-        code = process.finish(terminate=False)
-        require(code == -signal.SIGKILL or code > 1, f"{process.name} exited with {code}")
-    for process in restarted:
-        process.start()
-    wait_for("both servers to be back", lambda: (status := pool.status())["doubted_servers"]
-             and not status["missing_servers"] and status["evictions"] == 2)
-    require(pool.status()["pages_unavailable"] == pool.shape.pages, "two images are served")
-    for name in pool.servers:
-        pool.command("declare-current", name)
     trial.finish()
 
 

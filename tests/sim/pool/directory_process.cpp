@@ -19,14 +19,11 @@ class Stopwatch {
 }  // namespace
 
 DirectoryProcess::DirectoryProcess(Wire& wire, Computer& computer, Etcd& etcd, const Settings& settings,
-                                   Levels levels, bool is_taped, bool reads_generation)
+                                   Levels levels, bool is_taped)
     : Actor(wire, computer, Job::kDirectory, computer.name),
       etcd_(etcd),
-      make_([this, settings, levels,
-             generation = reads_generation ? Generation(computer.generation) : Generation(),
-             seed = wire.world().random().next()](Network& network) {
+      make_([this, settings, levels, seed = wire.world().random().next()](Network& network) {
         directory_.emplace(network, static_cast<Store&>(*this), settings, name(), seed, kOneProgram, levels);
-        directory_->set_generation(generation);
       }) {
   make_(is_taped ? tape_.emplace(*this).new_network() : *this);
   wire.listen(*this, kDirectoryPort);
@@ -54,7 +51,6 @@ void DirectoryProcess::resume_running_image(bool links_survive, bool clock_goes_
       make_(tape_->new_network());
     };
     tape_.value().go_back(remake, links_survive, clock_goes_back);
-    ++computer().generation;
   });
 }
 

@@ -12,7 +12,7 @@ inline constexpr uint16_t kDirectoryPort = 7000;
 class DirectoryProcess final : public Actor, private Store, private Machine {
  public:
   DirectoryProcess(Wire& wire, Computer& computer, Etcd& etcd, const Settings& settings,
-                   Levels levels = kLevels, bool is_taped = false, bool reads_generation = false);
+                   Levels levels = kLevels, bool is_taped = false);
 
   [[nodiscard]] const Directory& directory() const { return directory_.value(); }
   [[nodiscard]] bool leads() const { return alive() && directory().leads(); }

@@ -15,8 +15,7 @@ Pool::Pool(World& world, const PoolShape& shape)
     Computer& computer = add_computer(fmt::format("d{}", index));
     addresses_.push_back({computer.name, kDirectoryPort});
     directories_.push_back(&directory_starts_.emplace_back(wire_, computer, etcd_, settings(),
-                                                           shape.first_levels, shape.tapes_directories,
-                                                           shape.tells_directories));
+                                                           shape.first_levels, shape.tapes_directories));
   }
   admin_.emplace(wire_, add_computer("operator"), addresses_);
 }

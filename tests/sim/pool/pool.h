@@ -22,7 +22,6 @@ struct PoolShape {
   Work shard_work;                 ///< By default a shard takes no time.
   Levels first_levels = kLevels;   ///< Of each directory's first start. The pool is made at their newest.
   bool tapes_directories = false;  ///< Their first starts can go back to an image in which they run.
-  bool tells_directories = false;  ///< Their hypervisors then say so.
 };
 
 /// One start of a memory server.

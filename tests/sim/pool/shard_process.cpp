@@ -47,7 +47,6 @@ void ShardProcess::resume_running_image(Time when, bool links_survive, bool cloc
   };
   post([this, remake, when, links_survive, clock_goes_back] {
     tape_.go_back(remake, links_survive, clock_goes_back);
-    ++computer().generation;
     stall(when);
   });
 }

@@ -8,21 +8,17 @@
 namespace pagepool::sim {
 namespace {
 
-PoolShape draw_image_shape(Random& random, bool is_told) {
+PoolShape draw_image_shape(Random& random) {
   return {.settings = {.host_retirement = 1h},
           .etcd_latency = random.one_of({1ms, 8ms}),
           .most_shards = random.between(1, 2),
-          .tapes_directories = true,
-          .tells_directories = is_told};
+          .tapes_directories = true};
 }
 
 class LeadersImageTrial final : private Observer {
  public:
-  LeadersImageTrial(World& world, bool is_told)
-      : world_(world),
-        random_(world.random()),
-        is_told_(is_told),
-        pool_(world, draw_image_shape(random_, is_told_)) {}
+  explicit LeadersImageTrial(World& world)
+      : world_(world), random_(world.random()), pool_(world, draw_image_shape(random_)) {}
 
   void run() {
     pool_.wire().watch(*this);
@@ -39,7 +35,6 @@ class LeadersImageTrial final : private Observer {
     world_.run_for(random_.spread(1ms, 1s));
     const Time heard_again = world_.now() + random_.one_of({0ms, 30ms, 300ms, 3000ms});
     go_back(heard_again);
-    if (is_told_) return expect_halt_at_once();
 
     // New servers vouch for anything.
     for (uint32_t count = random_.one_of({0U, 2U}); count > 0; --count) pool_.add_server();
@@ -82,13 +77,6 @@ class LeadersImageTrial final : private Observer {
     directory().resume_running_image(random_.percent(50), random_.percent(50));
   }
 
-  // So it does not matter whom it reaches.
-  void expect_halt_at_once() {
-    POOL_CHECK(world_.run_until([&] { return !directory().alive(); }, 1ms, 100us),
-               "P1: a leader that is told of its image goes on");
-    world_.count("sim_leader_was_told_of_its_image");
-  }
-
   // The pages show a mix only by luck. To take two clients for one is already the fault.
   void on_sent(Socket& from, const Frame& frame) override {
     if (frame.type != ClientWelcome::kType) return;
@@ -112,7 +100,6 @@ class LeadersImageTrial final : private Observer {
 
   World& world_;
   Random& random_;
-  bool is_told_;
   Pool pool_;
   std::deque<Tenant> tenants_;
   Position lost_;  ///< How far the history that was lost had got, but for its last mark.
@@ -123,7 +110,6 @@ class LeadersImageTrial final : private Observer {
 
 }  // namespace
 
-void run_leaders_image_trial(World& world) { LeadersImageTrial(world, false).run(); }
-void run_told_leader_trial(World& world) { LeadersImageTrial(world, true).run(); }
+void run_leaders_image_trial(World& world) { LeadersImageTrial(world).run(); }
 
 }  // namespace pagepool::sim

@@ -6,7 +6,5 @@ namespace pagepool::sim {
 
 /// The only directory resumes an image of itself and its etcd, and gives out ids that servers know already.
 void run_leaders_image_trial(World& world);
-/// The same, but its hypervisor tells it.
-void run_told_leader_trial(World& world);
 
 }  // namespace pagepool::sim

@@ -46,7 +46,6 @@ struct Computer {
   std::string name;
   Clock clock;
   ClockId clock_id = kSteadyClock;  ///< A steady clock is never stopped.
-  uint64_t generation = 0;          ///< Changes whenever it resumes an image. Not every hypervisor shows it.
   Time paused_until{};
   Time off_until{};        ///< Without power, nothing answers packets, not even with a reset.
   Time throttled_until{};  ///< Its processes say that they are denied half of their CPU time.

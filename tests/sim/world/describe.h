@@ -20,7 +20,7 @@ using AnyMessage =
                  Abandon, Filled, Adopt, Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply,
                  AdminCall, AdminReply, Disowned, Bounced, GuestConfirmations, GuestRetired, Carried,
                  GuestsPresent, FollowLayouts, LayoutNews, AskPermit, Permit, Recall, ProbeRequest, Probe,
-                 Echoed, ViewPart, AwaitingView, Detour, TryAgain, RegionProgress, HeardMore>;
+                 Echoed, ViewPart, AwaitingView, Detour, TryAgain, RegionProgress>;
 
 /// Calls `handle(message)` with whichever message of the protocol `frame` holds. False if it holds none.
 template <typename Handle>
