@@ -94,3 +94,29 @@ Slow servers were being relieved all the while, and their senders are in those c
 ## The third set
 
 A server that lacks CPU time now sheds its backups too, and a guest polls only where that repays. Does the pool now carry 40% of bare TCP's peak through the same faults, with every default, polling included?
+
+**No.** It ran the code of "Refuse only new servers for lacking a zone" for 93 core-hours. The hypervisor took 9% of the average server and 60% of the worst. Bare TCP carried 417,000 accesses a second, and at 157,000
+its p99 was 39 ms and its longest wait 560. A stream carried 287 MB/s out of each server, and 343 into one. The fill took 77 s.
+
+In 175 s at 160,000 a second, which is 38% of that peak, **no answer was wrong, and no server was evicted that had not been killed or stopped.** But 73,643 of 28 million accesses failed after 30 s.
+All but 260 were on two of the hundred clients' machines.
+
+| At 160,000 a second | Limit, s | Half, 90% and all senders done, s | p99 before and during, ms | Why the last were last |
+|---|---|---|---|---|
+| Drain, 2.2 GB | 0.2 | 3.8, 6.8, 7.1 | 4,500, 10,000 | Relief of slow servers, which moved as much again and is in these counts |
+| Another | 0.2 | 5.0, 6.5, 7.1 | 1,400, 330 | The source, and a server with 46% stolen |
+| Replace, 2.3 GB | 6.7 | 9.7, 16.7, 18.4 | 1,500, 10,000 | The source's link, with 1.3 GB |
+| Kill | 0.2 | 4.8, 6.9, 8.0 | 2,600, 3,700 | A sender with three times the median's bytes |
+| A stall of 2 s | | Two copies after 3.8 | 520, 390 | |
+
+Until the 90%, servers' cores spent 5% in the pool's code, 6% to 7% in its system calls and 33% to 35% in the tunnel. None waited for a disk, 6% to 10% was stolen, and 45% to 49% were idle.
+The median wait was 5.3 ms. p99 went by which machines were starved at the moment, and not by the fault: over spans of 10 s it lay between 91 ms and 11 s, on the 99 machines without the worst.
+
+## What stands in the way
+
+| Target | The measurement |
+|---|---|
+| No access fails | Met at 28% of bare TCP's peak, in the second set. At 38%, **a clients' machine that is starved tips over and stays down.** Every server is then late at once, and windows are by server. Its programs and agents then take 41% to 44% of its cores. A sound machine's took 36%, with polling, and 9% in the first set without it. One window for the whole machine, and cheap waiting, are not built |
+| No healthy server is evicted | Met in the third set, where 37 verdicts of "throttled" took the place of evictions |
+| p99 in a drain of 1.2 times that before | Not measurable here. At 28% the ratios were 0.6, 0.8 and 2.5, and with no fault p99 moved more than that. A port carries 28,000 packets a second at 38%, and a starved one can carry about 17,000. So its accesses wait until the relief has moved its pages, and the verdicts suggest that the hypervisor has by then starved another. Bare TCP needs about half the packets |
+| A drain within twice its limit | A replacement takes 2.7 times its limit, and a drain onto the others 35 times. That limit, 0.2 s, leaves nothing for accesses, though they take two thirds of each tunnel. We did not trace the rest. Half, 90% and all end within a factor of two, where the first set had three to four |
