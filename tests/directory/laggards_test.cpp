@@ -46,7 +46,7 @@ TEST_F(Laggards, AndItsBackupsInPlaceOfAVerySlowOne) {
 }
 
 TEST_F(Laggards, NotInPlaceOfOneThatIsDrainedToo) {
-  start_with(8, 64);
+  start_with(8, 256);
   shard("s1").most_per_second = kSpeed / 10;
   drain("s0");
   drain("s1");
@@ -83,7 +83,7 @@ TEST_F(Laggards, MovesThatCrawlAtTheEndAreBegunAgainByTheDrainedServer) {
 }
 
 TEST_F(Laggards, ButNotThoseThatARateHoldsBack) {
-  start_with(8, 64);
+  start_with(8, 256);
   drain("s0");
   const Usage& usage = server("s0").usage;
   run_until([&] { return usage.leaving == usage.copies; });
