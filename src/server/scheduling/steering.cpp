@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <cstdlib>
 #include <utility>
 
 #include "server/scheduling/traffic.h"
@@ -89,8 +88,7 @@ void Steering::on_round(const Round& round) {
   starved_rounds_ = round.starved && !round.trial ? starved_rounds_ + 1 : 0;
   if (std::max(queued_rounds_, starved_rounds_) <= 1) late_since_ = round.end;
   const bool may_be_jitter = is_rechecking(round) && round.end < late_since_ + kLongestJitter;
-  const bool is_far_below = getenv("F2") && round.serving && !round.trial && round.throughput < known_ / 2 && round.end < late_since_ + 16 * round.length;
-  const int enough = is_far_below ? 1000 : carries && !may_be_jitter ? 2 : kRoundsOfIdleQueue;
+  const int enough = carries && !may_be_jitter ? 2 : kRoundsOfIdleQueue;
   const bool queued = queued_rounds_ >= enough;
   const bool starved = starved_rounds_ >= enough;
   if (round.paced) pushed_ = round.end;
@@ -107,20 +105,14 @@ void Steering::on_round(const Round& round) {
   // Saturated threads pass for a queue until the gauge has learnt how long the wait for them is.
   const bool was_misled = round.blind && agreements_ == 0 && capacity() < carried_ * (1 - kAgreement);
   if (round.paced && !round.queued && (round.end >= next_search_ || was_misled)) searching_ = true;
-  if (backing_off_ && queued && round.throughput < capacity() / 2 && capacity() < known_ * (1 - kAgreement)) {
-    if (getenv("G1")) next_search_ = round.end;
-    if (getenv("G2")) found_ = known_;
-    if (getenv("G4")) next_search_ = round.end, found_ = std::min(known_, 2 * capacity());
-  }
   last_ = round;
   change_pace(round, queued);
-  if (getenv("TR")) printf("TR %p t%ld len%ld thr%.0f fg%.0f p%d s%d q%d srv%d tr%d | allow%.0f cap%.0f known%.0f srch%d back%d trust%d\n", (void*)this, long(round.end.time_since_epoch() / 1ms % 100000), long(round.length / 1ms), round.throughput, round.foreground, round.paced, round.starved, round.queued, round.serving, round.trial, allowed_, capacity(), known_, searching_, backing_off_, trusted_);
 }
 
 void Steering::change_pace(const Round& round, bool queued) {
   const double usual = std::max(capacity() * share_in(round), kFirstPace / (round.trial ? 8 : 16));
   if (queued && (round.serving || round.trial)) {
-    allowed_ = std::max(std::min(allowed_, capacity()) * kCut, usual / (round.trial ? 1 : getenv("G3") ? 3 : 8));
+    allowed_ = std::max(std::min(allowed_, capacity()) * kCut, usual / (round.trial ? 1 : 8));
     backing_off_ = true;
     queued_rounds_ = 0;  // The next round still has the rest of this queue.
     next_search_ = std::min(next_search_, round.end + kRests[1]);
@@ -143,7 +135,7 @@ void Steering::end_search(const Round& round) {
                       round.end - pushed_ < kPushing;
   if (agrees) agreements_ = std::min(agreements_ + 1, kAgreementsForTrust);
   if (reached_ > capacity() * (1 + kAgreement)) agreements_ = 0;
-  keep_result(reached_, rest_after(round, agrees ? agreements_ : 0, std::max({reached_, capacity(), getenv("F1") ? known_ : 0.0})),
+  keep_result(reached_, rest_after(round, agrees ? agreements_ : 0, std::max(reached_, capacity())),
               round.end);
   if (!agrees || agreements_ < kAgreementsForTrust) return;
   known_ = capacity();

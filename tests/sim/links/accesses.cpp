@@ -55,7 +55,7 @@ void Accesses::begin(Client& client, PageKey key, Operation operation) {
   const auto call = calls_.emplace(calls_.end());
   call->request = {.operation = operation, .region = region_of(key), .page = page_of(key)};
   call->request.from = call->request.into = call->buffer.data();
-  call->request.timeout = getenv("SHORT") && operation == Operation::read ? 100ms : 10s;
+  call->request.timeout = 10s;
   client.post([=, this, &client] {
     const PageHistory::Call began = referee_.begin(client, *call);
     client.submit(*call, [=, this, &client, was_still = is_still(key)] {

@@ -41,18 +41,6 @@ Story far_apart(double ceiling) {
           .measured_at = 1};
 }
 
-Story some_starved(Chore chore, uint32_t starved) {
-  Story story = far_apart(0);
-  story.chore = chore;
-  story.servers = 16;
-  story.copies = 120'000;
-  story.everywhere = false;
-  story.round_trip = 3ms;
-  story.jitters = false;
-  story.starved = starved;
-  return story;
-}
-
 Story mostly_writes(Chore chore, double ceiling) {
   Story story = short_of_cpu(chore, Demand::kThird, 200, 0);
   story.reads_percent = 20;
@@ -138,10 +126,6 @@ Story draw_story(uint64_t seed) {
       mostly_writes(Chore::kReplace, 0.29),
       onto_eleven_others(),
       rate_on_saturated_shards(),
-      some_starved(Chore::kDrain, 0),
-      some_starved(Chore::kDrain, 3),
-      some_starved(Chore::kRepair, 3),
-      some_starved(Chore::kReplace, 3),
   };
   Random random(seed);
   Story story = kPlots.at((seed - 1) % kPlots.size());

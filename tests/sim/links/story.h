@@ -39,8 +39,6 @@ struct Story {
   double stolen = 0;
   /// Each server's packets are held up for a few milliseconds now and then, where its shards cannot see it.
   bool jitters = false;
-  /// So many servers lose a fifth of their time in stalls of 10 to 50 ms, half of which hold up only packets.
-  uint32_t starved = 0;
   bool takes_time = false;  ///< Shards take about as long as real ones do.
   /// How many times as fast the links were when the servers joined and measured them. Zero if they did not.
   uint32_t measured_at = 0;

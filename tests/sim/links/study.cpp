@@ -92,20 +92,6 @@ class Study {
         computer);
     if (story_.stolen > 0) steal_from(computer);
     if (story_.jitters) disturb(computer);
-    if (const size_t index = pool_.servers().size(); index > 2 && index <= 2 + story_.starved)
-      starve(computer);
-  }
-
-  void starve(Computer& computer) {
-    Random& random = world_.random();
-    const int mode = atoi(getenv("MODE"));
-    const Duration length = mode < 2 ? 10ms + random.up_to(40ms) : 20ms + random.up_to(180ms);
-    const Time start = std::max({world_.now(), computer.paused_until, computer.slow_until}) + random.gap(1 / 0.12);
-    world_.at(start, [=, this, &computer] {
-      (mode == 0 ? computer.paused_until : computer.slow_until) = world_.now() + length;
-      computer.slowness = mode < 2 ? length : mode == 2 ? 10ms : 30ms;
-      starve(computer);
-    });
   }
 
   void disturb(Computer& computer) {

@@ -30,7 +30,6 @@ std::vector<Time> Tap::ends(Priority priority) const {
   std::vector<Time> ends;
   for (const auto& [port, flow] : ports_.at(raw(priority))) {
     if (port.starts_with("from ") && flow.pages() > 0) ends.push_back(flow.last());
-    if (flow.pages() > 0 && port.starts_with("from s") && port.size() == 7 && port[6] >= '2' && port[6] <= '5') fmt::print("{}/s ", flow.pages() * 1000 / std::max<int64_t>((flow.last() - flow.first()) / 1ms, 1));
   }
   std::ranges::sort(ends);
   return ends;
