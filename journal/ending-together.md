@@ -79,7 +79,8 @@ Spells of 20 to 200 ms in which packets were up to 10 ms late did reproduce it. 
 | Then double the capacity, up to the trial's, and search again | 15.9 |
 | Far below the trial's capacity, wait 16 rounds before believing a queue | 14.1 |
 
-The last would also put off the cuts at a port that accesses really fill. The one before it delays no cut and trusts the trial least, so it is the one to take. It is not in the code, since it has not been run behind ports that are short of packets.
+The last would also put off the cuts at a port that accesses really fill. The one before it delays no cut and trusts the trial least, so we took that: `Steering::doubt_capacity`. The commit "Try ways to keep jitter from passing for a link's capacity, under switches" has them all, and the story.
+It has run only in the simulator, and not behind real ports that are short of packets.
 
 ## What stands in the way
 
