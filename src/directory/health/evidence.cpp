@@ -234,8 +234,7 @@ void History::observe_servers(const Reports& reports) {
   std::vector<std::pair<ServerId, Duration>> silent;
   for (const auto& [id, server] : table.servers()) {
     ServerHistory& history = servers[id];
-    if (history.process != server.record.process)
-      history = {.process = server.record.process, .heard = now};
+    if (history.process != server.record.process) history = {.process = server.record.process, .heard = now};
     Instant heard = history.heard;
     for (const ShardEntry* shard : server.members) {
       // The pauses of a server that keeps joining in vain say nothing of the pool.
