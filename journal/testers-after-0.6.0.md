@@ -61,6 +61,7 @@ These leads were left. Each was seen once, or only read.
 
 - Relief moved a full pool's reserve onto the slow port. A repair after a kill then took 45 s, where 0.6.0 took 17.
 - A drain beside a partner of 40 Mbit/s took 2.7 s and not 8.6, but with a p99 of 250 ms and not 23. With both drained it took 14 s and not 3.8.
+- Above 64 shards, clients need 1.5 s after a cut of 2 s, where 0.6.0 took 0.6. That showed in four runs of four, and breaks no stated time.
 - A known server that comes back without its `--zone` is now admitted, and only the check objects.
 - A 0.6.0 server's parked file that is mounted late is called another history's, with the wrong advice. `stop --resume` returns before any server is admitted.
 - With no directory, a job cannot save once pages have moved to a server that joined while it was suspended.

@@ -112,3 +112,15 @@ Each rule was switched off in turn, in one build. Every test of `LateClients`, `
 
 `Window.ARouteThatHasBecomeLongerIsNotAQueueForEver`, with 60 ms, is back unchanged.
 `NarrowWindow.AServerThatHasStalled…` and `ADelayOnTheWayToEveryServer…` passed without their rules once [servers said whether they had a queue, and attempts went in trains](a-port-says-that-it-is-full.md). Their set-ups were changed until they failed.
+
+Another model read the later changes, and also ran nothing. These are its looser verdicts. **None has been made strict again yet.** It found the rest as strict.
+
+| Test | Verdict |
+|---|---|
+| The simulator's check of zones | Looser by one false alarm: a region that began in one zone keeps its exemption past an extent that gets two. Seed 920015966 is in no test |
+| `Sickness.AnEmptiedServer…` | Reversed with its rule. It should assert that the server is emptied, and that a client with an old mapping gets past it |
+| `Swap.ItDoesNotWaitBehindAnOlderMoveThatCopies` | It allows 50 ms of the wait that it is named for |
+| `Chunks.PayForProbes` | Deleted with its rule |
+| `ManyBeginnings` | Nothing tests a long route, or the cap of 16 |
+| The case of `stalled-server-shuts-healthy-pages` | Unit tests of each half replaced it. It should be a fault scenario |
+| The cases of `drain-fills-a-slow-port` and `move-to-a-throttled-server-misreports` | The first is now only simulated. The second's test does not check the exit code |
