@@ -1,7 +1,5 @@
 # A judge that learns from its mistakes
 
-*[A later entry](upkeep-of-a-pair.md#the-judge-no-longer-learns-from-its-mistakes) deletes this rule.*
-
 ## The problem
 
 On [64 machines that were short of packets](where-the-time-goes.md#what-stands-in-the-way), 26 healthy servers were evicted in seven minutes: 13 for silence, 9 for cuts and 3 for stalls. Each came back, and each eviction added a repair to the same networks.

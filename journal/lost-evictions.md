@@ -23,9 +23,7 @@ An ordinary kill, pause or partition was not to pay for the fix with an outage.
 - At first a new leader inherited nothing. But one partition can take the leader and half of the servers, and that is an ordinary fault. So the head has a bit, and a standby that followed without a gap takes it over.
 - Servers with no pages do not count, since they may be new. A unit test then showed the rebalancer giving a new one pages, after which it broke the tie. So the rebalancer waits too.
 - That was not enough. A tester saw that a new region or a drain gives it pages as well, so the leader now keeps the list of who may vouch. The same tester saw that the two quorums counted different sets: an empty server helped to evict, and was never missed. Now it is.
-- The list died with its leader, and the same tester got old pages after one more restart. So the head named the last server that may be on it.
-- An evicted server has an older id, and [got on it](bugs/spare-vouches-to-the-next-leader.md). The fix, which is not in the tree yet, stores the list.
-- A tester expected an empty server that is heard to count. It cannot: an eviction needs only as many as it misses of those with pages, so two may have gone on without it.
+- The list died with its leader, and the same tester got old pages after one more restart. So the head names the last server that may be on it.
 
 ## Cost
 
@@ -35,16 +33,14 @@ If all directories restart, or all connections break, while half of the servers 
 
 ## What is left
 
-The second has its proof in the table. The fixes of the last two are written, but not in the tree, and so is [the hypervisor's word](the-hypervisors-word.md).
-
 | The lost history | Why it is not seen | What would close it |
 |---|---|---|
 | Went on with under half of the servers, on the clients' word or an operator's, or moved pages among them | The others are a majority, and know nothing | Ending that, at the price of those outages |
 | Wrote with a server that joined in it, or within one zone | Only one server or zone seems to be missed, and that failover is promised | Nothing: to the leader and the rest, that server crashed at the snapshot |
 | Was shorter than `takeover`, or began within four graces of a term's start | Nobody has to join again, or the `Join` counts as lasting | A counter from the hypervisor |
-| Is known only to servers that lost their memory, or were evicted already in the restored table | The rule gates the failure detector, and not an eviction by a new process, or a reconciliation of replicas that come back | Gating those too. An image counts as vouched for until somebody joins, so the empty process's own `Join` must count as that, once |
-| Is outvoted by a server that the restored table lists as evicted, and that got pages under an earlier leader which was not vouched for | Each leader takes its list of who may vouch from the table, less the servers with new names | [Storing the whole list](bugs/spare-vouches-to-the-next-leader.md) |
-| Ended over 65,536 commits ago | Its marks are gone | [Keeping the oldest marks and dropping the middle](kept-marks.md) |
+| Is known only to servers that lost their memory, or were evicted already in the restored table | The rule gates the failure detector, and not an eviction by a new process, or a reconciliation of replicas that come back | Gating those too |
+| Is outvoted by a server that the restored table lists as evicted, and that got pages under an earlier leader which was not vouched for | Each leader takes its list of who may vouch from the table, less the servers with new names | Storing the whole list |
+| Ended over 65,536 commits ago | Its marks are gone | Keeping the oldest marks and dropping the middle |
 
 Below format level 7 the bit is not stored, so a standby also takes over from a leader that was not vouched for.
 

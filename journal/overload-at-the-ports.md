@@ -68,9 +68,11 @@ Single runs of the reviewer's scripts, on seven cores of a busy machine. The fir
 | Their healthy pages at 6,000, and all pages 5 s later | | | None fail. p99 72 and 2.2 ms |
 | Served of a surge of 16,000 | 18 a second, for good | 11,150 | 9,994, and it recovers. That was the review's first version on ten cores, and was not run again |
 
+`make bench-ports` has run only its drain, with four agents and a quarter of the pages. With 64 agents its loads had not opened after 90 s on three busy cores, since each first looks at every page.
+
 ## What it costs
 
-[A later entry](upkeep-of-a-pair.md#the-bounds-that-the-first-cure-loosened) wins some of this back. All but the last three are only in pools of over 64 shards.
+All but the last three are only in pools of over 64 shards.
 
 | | 0.6.0 | Now |
 |---|---|---|
@@ -86,6 +88,7 @@ Single runs of the reviewer's scripts, on seven cores of a busy machine. The fir
 
 ## What is left
 
-- A move's messages did not count in the copies' budget. [They now do](moves-behind-slow-ports.md).
+- A move's messages do not count in the copies' budget, so a drain still fills a port that is short of packets.
+- Clients with no agent have no window for a server.
 - A slow server keeps its pages, and those fail.
-- Since then every client has the windows, and [the server says whether its port is full](a-port-says-that-it-is-full.md).
+- An agent cannot tell a long queue that others make from an overflow. Only the server could say which it is.

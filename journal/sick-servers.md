@@ -1,6 +1,6 @@
 # Sick servers
 
-*The decisions here are now taken by [one judge](one-judge.md), which also spares a server that is only busy. One that stalls is now [drained](slow-servers.md).*
+*The decisions here are now taken by [one judge](one-judge.md), which also spares a server that is only busy.*
 
 ## The problem
 

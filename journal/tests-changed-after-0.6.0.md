@@ -60,67 +60,3 @@ Their authors then changed all nine, or recorded the cost. The idle connection t
 | The adapted script for a standby with a withdrawn key, but for its control | Stricter | The check must fail, and the old key must drop nothing. Either was enough before |
 | The adapted script for guests that share a host | As strict | It starts from 0.6.0 with zones not required. As before, any failed check passes it, so its control must be run |
 | The other 26 adapted scripts | As strict | They are unchanged, and their set-up puts etcd on a disk. Three take any refusal of `stop` as a pass, so with the old set-up they would now pass without reaching their bugs. Their controls show that |
-
-## After the work on speed
-
-A model that had written none of them read these, up to 7a5c8813, and ran nothing. Tests that were only added are left out.
-
-| Test | Verdict |
-|---|---|
-| `SlowPool.ServersThatStarveInTurn…` | **Looser in evictions.** At most 1 in the second twelve spells became 16 in all. New and stricter: at most 1,500 failed calls (2,407 with the wary judge). A promise was withdrawn; the test was not wrong |
-| `Mistakes.EachAfterTheFirstDoubles…`, `AboutOneServer…`, `DelayTheSettlingOfACut…` | Reversed with that promise, and stricter about failover. `…AProcessThatEnds` pauses for 100 ms and not 1 s, which it now must |
-| Five `Sickness` tests | As strict. "Evicted" became "has no copies", mostly with "none is evicted" |
-| Simulator, `Actor::cpu_shares` | **Workload changed.** Every shard uses 50%, so a throttled one never has time to spare. No seed reaches the new wait of 5 s |
-| Simulator, leader's image | **A quarter fewer trials.** Those that are told end before the old checks. One more draw changes every seed's story |
-| Simulator, stale memory | As strict. The stop must now end, and the audit still reads every page. The branch with old disks keeps its check |
-| Simulator, repeated cuts | Stricter: reboots together, and the order to resume stands through the cuts |
-| Simulator, planned outage and absences; `power_cut_after_a_stop`; `stopped.py`; the other `Absences` and `ParkedPool` tests that gained a resume | As strict. Where a test is about the stop holding, the order comes first |
-| Simulator's operator and a blocked drain | As strict. It mends the operator, and no check changes |
-| Overload stories; links study | As strict. Two stories are added, and the old limits stay |
-| Mutants `every-link-is-pinged`, `no-window-for-a-server`, `reboots-end-a-stop` | The same faults |
-| `ASecondStopTakesBackTheOrderToResume`, `AStopOutlastsRebootsInTurnAndTogether` | As strict, and stricter |
-| `KeepsAFileThatIsMountedAfterItsServerHasStarted`, now three tests | As strict. Both cases in which the file may be the only copy are tested, and it goes only after a repair |
-| `pool_stop.pml`; `stop_reboots.pml` deleted | Stricter. The all-clear must hold through any boots, which covers the deleted model |
-| `doubted_copy.pml` | Stricter in safety. Looser by design in liveness: two told images need a word |
-| `lost_evictions.pml`, `woken_member.pml` | As strict at the old bounds, and wider |
-| `RestingLinks` (three counts) | Stricter in packets. The tests of detection are unchanged |
-| `ManyShards.ALinkThatIsUsed…` | Three times the renewals are allowed, but none alone, and 3.7 s of lease must be left. Fair |
-| `NarrowWindow`, `Window` | As strict. The server now says that it has a queue, and the opposite has tests |
-| `DrainedMoves` (two), `ShortenedRun.ItsRepairKeepsItsPlaceInTheLine` | Same assertions, with more rounds of answers (1 to 2, 2 to 5) since transfers begin in turn. The limit on a revocation is still tested, in written pages |
-| `Combining`, `Writes`, `Accesses`, `Doubts`, `Layers`, the package's generator, the stage's shards | As strict or stricter |
-| Fault harness, `private_spans` | Stricter: counterfoils go back with an image |
-| Upgrade: `require_zones`, `cancel_a_stop` | As strict for the new rule |
-| `pinned_fields.txt` | Field 10 of `Head` changes its type. No release wrote the old one |
-| Open case `stop_waits_or_refuses` | As strict |
-| Open case `stored_region_id…` | Narrowed to a bare id. The C handle has a test |
-| Open case `slow_port_is_not_named` | **Replaced by another fault.** The slow link is no longer tried on real processes, with five servers or three |
-
-| Entry that left the list | Fixed whole? | Its case as a test |
-|---|---|---|
-| `reboots-after-a-stop-lose-all`, `stop-just-after-a-resumption-fails`, `up-waits-for-a-killed-stop` | Yes | Real processes (`ParkedPool`) |
-| `stop-trusts-an-old-etcd-member` | Yes | Real processes (`stop_beside_0_6_0`), not seen to fail |
-| `late-disks-after-a-restore-are-emptied` | The listed loss is. Its remainder is listed | Real processes |
-| `rerun-lands-an-omitted-write` | Yes, across a lapse. Within a lease it is documented | Stage only. `Lineup::reruns` is stood in for by `OneCall` |
-| `unzoned-guests-share-a-host` | Yes, unless an operator turns the setting off again, as the old case does | Stage, and the setting in the upgrade tests |
-| `slow-pool-waits-for-a-silent-server` | Yes, by deleting the wary judge | Stage |
-| `restart-of-a-throttled-server-never-ends` | By reading, yes | Stage only |
-| `throttled-server-freezes-whole-extents` | By reading, yes | Stage only, and of the slice's size, not of frozen pages |
-
-## Watched failing since
-
-Each rule was switched off in turn, in one build. Every test of `LateClients`, `Window`, `NarrowWindow`, `DirectWindow` and `Port` failed for at least one.
-
-`Window.ARouteThatHasBecomeLongerIsNotAQueueForEver`, with 60 ms, is back unchanged.
-`NarrowWindow.AServerThatHasStalled…` and `ADelayOnTheWayToEveryServer…` passed without their rules once [servers said whether they had a queue, and attempts went in trains](a-port-says-that-it-is-full.md). Their set-ups were changed until they failed.
-
-Another model read the later changes, and also ran nothing. These are its looser verdicts. **None has been made strict again yet.** It found the rest as strict.
-
-| Test | Verdict |
-|---|---|
-| The simulator's check of zones | Looser by one false alarm: a region that began in one zone keeps its exemption past an extent that gets two. Seed 920015966 is in no test |
-| `Sickness.AnEmptiedServer…` | Reversed with its rule. It should assert that the server is emptied, and that a client with an old mapping gets past it |
-| `Swap.ItDoesNotWaitBehindAnOlderMoveThatCopies` | It allows 50 ms of the wait that it is named for |
-| `Chunks.PayForProbes` | Deleted with its rule |
-| `ManyBeginnings` | Nothing tests a long route, or the cap of 16 |
-| The case of `stalled-server-shuts-healthy-pages` | Unit tests of each half replaced it. It should be a fault scenario |
-| The cases of `drain-fills-a-slow-port` and `move-to-a-throttled-server-misreports` | The first is now only simulated. The second's test does not check the exit code |

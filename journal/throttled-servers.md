@@ -1,7 +1,5 @@
 # Throttled servers
 
-*[A later entry](slow-servers.md) adds slow ports, and swaps in the usual slices.*
-
 ## The problem
 
 On [separate machines](starved-servers.md), 14 of 64 servers lost a quarter to a half of their cores, and 2% of accesses waited over a second. Finding each took four seconds, they were evicted one at a time,

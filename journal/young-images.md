@@ -57,8 +57,6 @@ By counting:
 
 ## What is left
 
-[The hypervisor's word](the-hypervisors-word.md) would end all of these where there is one. It is written, but not in the tree.
-
 Say that the image is of X at time 0, that X ran until time 1, and that Y is the other replica of its pages.
 
 | Run | The sound run that it is like | Could software tell? |

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "calls.h"
-#include "client/issuers.h"
 #include "layout.h"
 #include "pagepool/pagepool.h"
 #include "pagepool/pagepool.hpp"
@@ -39,16 +38,8 @@ const Request& failure_of(std::span<const Request> batch) {
   return *failed;
 }
 
-/// A refusal may hide one.
-bool has_result(const Request& request) { return request.finished() || request.status == Status::ambiguous; }
-bool has_result_in_a_failed_batch(const Request& request) {
-  return has_result(request) && request.ticket != 0;
-}
-
-/// `may_skip` says whether the call may give a request the result of an earlier one.
 template <typename Run>
-pagepool_status run_with(Run run, bool (*may_skip)(const Request&), pagepool_client* client,
-                         pagepool_request* requests, size_t count) {
+pagepool_status run_with(Run run, pagepool_client* client, pagepool_request* requests, size_t count) {
   pagepool_status status = PAGEPOOL_OK;
   const pagepool_status refusal = guarded([&] {
     const std::span<Request> batch = as_requests(requests, count);
@@ -56,14 +47,8 @@ pagepool_status run_with(Run run, bool (*may_skip)(const Request&), pagepool_cli
     for (Request& request : client == nullptr ? batch : std::span<Request>()) {
       if (request.in_doubt) request.ticket &= ~Request::kResolvable;
     }
-    pagepool::c::UnfinishedWrites& writes = *required(client, "client")->unfinished_writes;
-    std::vector<bool> is_old(writes.has_any() ? batch.size() : 0);
-    for (size_t index = 0; index < is_old.size(); ++index) is_old[index] = may_skip(batch[index]);
-    const bool succeeded = std::invoke(run, *client, batch);
-    for (size_t index = 0; index < is_old.size(); ++index) {
-      if (!is_old[index]) writes.on_result(batch[index]);
-    }
-    if (succeeded) return;
+    required(client, "client")->unfinished_writes->on_accessed(batch);
+    if (std::invoke(run, *client, batch)) return;
     // Not thrown, because a conflict is an everyday result.
     const Request& failed = failure_of(batch);
     status = static_cast<pagepool_status>(failed.status);  // It stands even if there is no memory for words.
@@ -72,15 +57,9 @@ pagepool_status run_with(Run run, bool (*may_skip)(const Request&), pagepool_cli
   return status != PAGEPOOL_OK ? status : refusal;
 }
 
-std::string_view name_in(const pagepool_region& region) {
-  return {region.name, strnlen(region.name, PAGEPOOL_NAME_SIZE)};
-}
-
 pagepool::Region from_c(const pagepool_region* region) {
-  const std::string_view name = name_in(*required(region, "region"));
-  if (pagepool::names_another_region(region->id, name))
-    throw Error(Status::no_region, "this handle's id now belongs to another region, so open its name again");
-  return {region->id, region->pages, std::string(name)};
+  required(region, "region");
+  return {region->id, region->pages, std::string(region->name, strnlen(region->name, PAGEPOOL_NAME_SIZE))};
 }
 
 pagepool_region to_c(const pagepool::Region& region) {
@@ -150,10 +129,9 @@ pagepool_status check_still_there(pagepool_client* client, std::span<const Reque
   });
 }
 
-/// Without a region, or with a handle whose id is now another's, it names id 0, which no region has.
+/// Without a region it names id 0, which no region has.
 pagepool_request describe(const pagepool_region* region, pagepool_request request) {
-  const bool is_sound = region != nullptr && !pagepool::names_another_region(region->id, name_in(*region));
-  request.region = is_sound ? region->id : 0;
+  request.region = region != nullptr ? region->id : 0;
   request.status = PAGEPOOL_RETRY;
   return request;
 }
@@ -368,21 +346,20 @@ pagepool_status pagepool_run(pagepool_client* client, pagepool_request* request)
   const auto run = [](pagepool::Client& self, std::span<Request> one) {
     return self.run(one.front()) == Status::ok;
   };
-  return run_with(run, has_result_in_a_failed_batch, client, request, 1);
+  return run_with(run, client, request, 1);
 }
 
 pagepool_status pagepool_run_batch(pagepool_client* client, pagepool_request* requests, size_t count) {
   const auto run = [](pagepool::Client& self, std::span<Request> batch) { return self.run(batch); };
-  return run_with(run, has_result_in_a_failed_batch, client, requests, count);
+  return run_with(run, client, requests, count);
 }
 
 pagepool_status pagepool_run_unfinished(pagepool_client* client, pagepool_request* requests, size_t count) {
-  return run_with(&pagepool::Client::run_unfinished, has_result, client, requests, count);
+  return run_with(&pagepool::Client::run_unfinished, client, requests, count);
 }
 
 pagepool_status pagepool_run_anew(pagepool_client* client, pagepool_request* requests, size_t count) {
-  return run_with(
-      &pagepool::Client::run_anew, [](const Request& /*any*/) { return false; }, client, requests, count);
+  return run_with(&pagepool::Client::run_anew, client, requests, count);
 }
 
 pagepool_status pagepool_read_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
@@ -429,7 +406,7 @@ pagepool_status pagepool_submit(pagepool_client* client, pagepool_request* reque
     };
     if (required(client, "client")->unfinished_writes->has_any()) {
       complete = [complete, writes = client->unfinished_writes](Request& request) {
-        writes->on_result(request);
+        writes->on_accessed({&request, 1});
         complete(request);
       };
     }

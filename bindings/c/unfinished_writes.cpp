@@ -26,12 +26,12 @@ bool UnfinishedWrites::resume(std::span<Request> batch, std::span<const std::byt
   if (batch.empty() || !has_any_) return false;
   std::unique_lock held(mutex_);
   const auto found = by_end_.find(end_of(batch.back()));
-  if (found == by_end_.end() || begin_of(found->second.batch.front()) != begin_of(batch.front()) ||
-      found->second.hash != hash_of_bytes(bytes))
+  if (found == by_end_.end() || begin_of(found->second.batch.front()) != begin_of(batch.front()))
     return false;
   const Write earlier = std::move(by_end_.extract(found).mapped());
   has_any_ = !by_end_.empty();
   held.unlock();
+  if (earlier.hash != hash_of_bytes(bytes)) return false;
   for (size_t index = 0; index < batch.size(); ++index) {
     const std::byte* from = batch[index].from;
     batch[index] = earlier.batch[index];
@@ -53,10 +53,10 @@ void UnfinishedWrites::keep(std::vector<Request> batch, std::span<const std::byt
   has_any_ = true;
 }
 
-void UnfinishedWrites::on_result(const Request& request) {
-  if (!has_any_ || !request.ok()) return;
+void UnfinishedWrites::on_accessed(std::span<const Request> requests) {
+  if (!has_any_) return;
   const std::scoped_lock held(mutex_);
-  forget(begin_of(request), end_of(request));
+  for (const Request& request : requests) forget(begin_of(request), end_of(request));
   has_any_ = !by_end_.empty();
 }
 

@@ -21,7 +21,7 @@ class UnfinishedWrites {
   [[nodiscard]] bool resume(std::span<Request> batch, std::span<const std::byte> bytes);
   void keep(std::vector<Request> batch, std::span<const std::byte> bytes);
   /// A program that has looked at a write's bytes, or replaced them, means a new write by the next call.
-  void on_result(const Request& request);
+  void on_accessed(std::span<const Request> requests);
 
  private:
   /// As many as a client has writes in doubt.

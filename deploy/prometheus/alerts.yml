@@ -43,7 +43,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.server }} is short of CPU time or has a slow port, so it is given less work."
+          summary: "{{ $labels.server }} is short of CPU time, so its partners serve its pages."
       - alert: PagepoolServerKeepsRejoining
         expr: changes((max by (server) (pagepool_server_membership))[15m:10s]) >= 4
         labels: {severity: warning}

@@ -41,7 +41,6 @@ struct Ancestry {
   std::uint64_t origin = 0;  ///< That client's id.
   std::string job;
   std::uint64_t attempt = 0;
-  std::vector<std::uint64_t> forebears;  ///< The last 16 clients through which it has been handed on.
 };
 
 /// One event loop and one background thread, shared by any number of clients.
@@ -51,8 +50,8 @@ struct Ancestry {
 class Context {
  public:
   Context();
-  /// Its clients have that job and attempt, whatever their options and environment say. Once the origin,
-  /// its job or a forebear is fenced, so are they, and no more can join.
+  /// Its clients have that job and attempt, whatever their options and environment say. Once the origin or
+  /// its job is fenced, so are they, and no more can join.
   explicit Context(const Ancestry& ancestry);
   ~Context();
   Context(const Context&) = delete;

@@ -1,12 +1,9 @@
-# A drain's messages filled a slow port
+# A drain's messages fill a slow port (open)
 
-**Found by** a tester of release 0.6.0, where it took the pool down. This is what [the first fix](../overload-at-the-ports.md) left.
+**Found by** a tester of release 0.6.0, where it took the pool down. This is what [the fix](../overload-at-the-ports.md) leaves.
 
-**How it showed.** A server was drained behind ports that are short of packets. p99 of a light load was 70 ms to 1 s meanwhile.
+**How it shows.** A server is drained behind ports that are short of packets. p99 of a light load is 70 ms to 1 s meanwhile. `make bench-ports` shows it at a larger size.
 
-**Cause.** The copies' budget counted pages. Every transfer dialled and asked at once, and a low pace made chunks of one page.
+**Cause.** Revocations, dials and changes of the table do not count in the copies' budget.
 
-**Fix.** [Answers pace the messages that carry no page](../moves-behind-slow-ports.md). The bug's own case, of six servers and 200 clients, then had a p99 of 18 ms.
-
-**Tests.** Seed 17 of `pagepool-sim-overload` has that case's limit of 100 ms, at a larger size. The mutant `overload/transfers-begin-at-once` takes it to 840 ms.
-Also `tests/server/exchanges_test.cpp`, `Chunks.GrowAtALowPace…`, `DrainedMoves.OneRevocationCoversAllOfASparseShard` and `ManyPartners.HearOfTheirShare…`.
+**Test.** `make open-bugs BUGS=drain-fills-a-slow-port`.

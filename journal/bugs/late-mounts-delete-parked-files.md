@@ -15,4 +15,4 @@ only pages that are shown to the pool can halt it. `ParkedPool.KeepsAFileThatIsM
 
 **Cost.** One field in `Keeping`. A file that was mounted late, or is of a discarded pool, must be removed by hand, even in a sound pool. `stop` is refused until then.
 
-**Later.** A restart of such a server still went by the ids alone. [The fix for that](late-disks-after-a-restore-are-emptied.md) proves the history, and replaced this rule and its test.
+**What remains.** If such a server is then restarted with its new memory, in spite of the failing check, it goes by the ids alone. That needs no server to have brought its memory, since that halts the directory.

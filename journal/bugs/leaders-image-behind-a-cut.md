@@ -6,6 +6,6 @@
 
 Those two runs are fixed. [The decision](../lost-evictions.md) lists the runs that are left, and what would close each.
 
-Fixes are written, but not in the tree, for [a spare that vouches](spare-vouches-to-the-next-leader.md), the old table [after 65,536 commits](../kept-marks.md), and any image that [its hypervisor tells of](../the-hypervisors-word.md).
+A tester of the fix showed one more: a server that was empty in the restored table gets pages from a new region, and vouches to the next leader.
 
 **Test.** `make open-bugs BUGS=leaders-image-behind-a-cut` shows one of them: the lost history wrote with a server that joined in it.

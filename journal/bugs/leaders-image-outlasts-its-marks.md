@@ -8,4 +8,4 @@
 
 **Test.** `LeadersImage.KeepsTheMarksThatAnAbsentShardMayHave`, and `LetsThemGoOnceNobodyIsAway`.
 
-**Cost.** During a long repair a snapshot of the table has up to 65,536 marks, about 1 MB by counting. Past that bound the bug [is still open](leaders-image-behind-a-cut.md), though [a fix is written](../kept-marks.md).
+**Cost.** During a long repair a snapshot of the table has up to 65,536 marks, about 1 MB by counting. Past that bound the bug [is still open](leaders-image-behind-a-cut.md).

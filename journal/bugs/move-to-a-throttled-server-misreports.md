@@ -1,4 +1,4 @@
-# A move to a throttled server is reported as refused
+# A move to a throttled server is reported as refused (open)
 
 **Found by** a tester of release 0.6.0, who read the code behind the promises and showed it on real processes.
 
@@ -6,6 +6,4 @@
 
 **Cause.** `relieve_throttled` swaps the page back as soon as the move is published, although pages that were moved by hand are to be left alone. The command repeats its order until it sees the primary there, and is then refused.
 
-**Fix.** The relief leaves pinned pages alone.
-
-**Test.** `Throttled.ItKeepsAPageThatIsMovedThereByHand`.
+**Test.** `make open-bugs BUGS=move-to-a-throttled-server-misreports`.

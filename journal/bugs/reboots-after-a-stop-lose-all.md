@@ -1,14 +1,11 @@
-# Reboots after a stop lost every page
+# Reboots after a stop lose every page (open)
 
-**Found by** the author of the fix that left it. A tester of that fix showed the second way on real processes.
+**Found by** the author of the fix that leaves it.
 
-**How it showed.** After the all-clear, every server's machine was rebooted at once. The pool resumed and deleted its files, and the real cut then left nothing.
-So did reboots in turn, if all servers were then restarted together.
+**How it shows.** After the all-clear, every server's machine is rebooted at once. The pool resumes and deletes its files. The real cut then leaves nothing.
 
-**Cause.** The pool guessed that the cut was over, and [nothing tells a reboot of all machines from it](../when-a-stop-ends.md).
+**Cause.** [Nothing tells that from the cut](../when-a-stop-ends.md#what-remains), after which the pool is to resume by itself.
 
-**Fix.** It no longer guesses. A stop ends only after `stop --resume` or `stop --cancel`. The rules that counted an early process as parked, and their model, are gone.
+**A second way,** which a tester of the fix showed on real processes: the machines are rebooted in turn, and then all servers' units are restarted together. A server that has read its file back counts as parked only by its process id, and frees its memory on SIGTERM. The case shows the first way.
 
-**Tests.** `ParkedPool.StaysStoppedThoughAllItsMachinesAreRebootedTogether`, `Absences.AStopOutlastsRebootsInTurnAndTogether`, the simulator's `repeated-cuts`, and `pool_stop.pml`.
-
-**Cost.** One more command after a planned cut. A room that is switched on with nobody there stays stopped.
+**Test.** `make open-bugs BUGS=reboots-after-a-stop-lose-all`.

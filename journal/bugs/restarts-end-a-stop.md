@@ -12,4 +12,4 @@
 
 **Cost.** SIGTERM frees no memory during a stop. A pool whose machines lost power in turn needs `stop --cancel`.
 
-**What it left.** If every server lost its memory at once, the stop ended. [The fix for that](reboots-after-a-stop-lose-all.md) replaced the second rule and its tests.
+**What remains.** If every server loses its memory at once, by reboots or with `--memory-dir none`, the stop ends.

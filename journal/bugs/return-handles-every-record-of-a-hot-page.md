@@ -9,10 +9,8 @@
 **Fix.** Only each client's latest record of a page can be asked for. So where a bucket has over 512, the shard first drops the others, 128 a turn.
 The first try left alone the records of pages that stay. It changed nothing, since the hot page was then reused.
 
-A page that is sent, and not compared, takes its retained records over in the same way. That was found by reading, and mended later: its chunk is held back for the thinning, and so are those behind it on its link.
-
-**Cost.** Such a bucket takes three passes before its pages are compared or replaced. That was not timed.
+**Cost.** Such a bucket takes three passes before its pages are compared. That was not timed.
 
 **What is left.** A page with unconfirmed writes of thousands of *clients* still takes one long turn: `hot-page-stalls-a-return`.
 
-**Tests.** `sim_pairs`, whose seed 822 failed without the fix, `WriteRecordsTest.ThinningLeavesEachClientsLatestOfAPageAndGoesInSlices` and `Return.AHotPageIsReplacedOnlyOnceItsRecordsAreThinnedOutAndInItsTurn`.
+**Tests.** `sim_pairs`, whose seed 822 failed without the fix, and `WriteRecordsTest.ThinningLeavesEachClientsLatestOfAPageAndGoesInSlices`.

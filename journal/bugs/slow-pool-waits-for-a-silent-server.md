@@ -1,4 +1,4 @@
-# After a few stalls, the next is waited out
+# After a few stalls, the next is waited out (open)
 
 **Found by** the author of the rule, and again by a tester of release 0.6.0, whose script passed on 0.5.0.
 
@@ -6,8 +6,4 @@
 
 **Cause.** [The wary judge](../a-wary-judge.md) counts each eviction of a process that comes back well as a mistake, even if its stall was real, and doubles its wait.
 
-**Fix.** That rule is [deleted](../upkeep-of-a-pair.md#the-judge-no-longer-learns-from-its-mistakes). The fourth failover in a row took 0.6 s.
-
-**Tests.** `Mistakes.*`, and `SlowPool.ServersThatStarveInTurnDelayNoFailover`. They replace tests that required the wait.
-
-**Cost.** Servers that keep falling silent in turn are evicted each time.
+**Test.** `make open-bugs BUGS=slow-pool-waits-for-a-silent-server`.

@@ -6,8 +6,4 @@
 
 **Cause.** A port that is full makes a server busy, and the failure detector takes busy for load, not for a fault.
 
-**Fix.** [Slow servers](../slow-servers.md) are named, and lose pages in steps.
-
-**Tests.** `SlowPorts.*`, and the part `slow` of `make bench-ports`.
-
-**Open.** A pool of two or three servers has no median to compare with: `make open-bugs BUGS=slow-port-is-not-named`.
+**Test.** `make open-bugs BUGS=slow-port-is-not-named`.

@@ -1,4 +1,4 @@
-# A stalled server shut its partners' pages at an agent
+# A stalled server shut its partners' pages at an agent (partly open)
 
 **Found by** a tester who ran the first cure of [the collapse at the ports](../overload-at-the-ports.md) on real processes, with no directory to fail over.
 
@@ -8,9 +8,4 @@
 
 **Tests.** `NarrowWindow.AServerThatHasStalledNarrowsNoWindowOfItsPartners`, `Window.HasNoLimitUntilThereIsAQueue`.
 
-**A second cause.** With that fix the case still failed 26, 1, 0 and 16 reads in 8 s, and 7 once servers said whether they had a queue. Writes that were sent before the suspicion wait at their primaries for the stalled backup.
-They filled the shard's allowance for the agent's one link, and each question about the stall aged that allowance down to eight. This was found by reading.
-
-**Fix.** A `Renew` says how many attempts are unanswered, and a shard that suspects a partner leaves room beside them. No read failed in four runs.
-
-**Tests.** `Heartbeats.AttemptsThatMayWaitForASuspectLeaveTheirLinkRoomForOthers`, `Overload.TheQuestionAboutAStallSaysHowManyAttemptsWait`.
+**What is left.** With the fix, `make open-bugs BUGS=stalled-server-shuts-healthy-pages` failed 26, 1, 0 and 16 reads in 8 s, on a busy machine. With no agent it failed none in three runs. The cause of that was not traced.

@@ -12,4 +12,4 @@
 
 To refuse such a folder in `pagepool etcd` itself was simpler, but a pool that is never stopped does well with etcd in memory, and local pools use that.
 
-**Cost.** `stop` waits for two surveys of the directories, of up to a second each. A server that has no disk holds the stop until one is mounted or the stop is cancelled. A member of 0.6.0 says nothing, and [passed at first](stop-trusts-an-old-etcd-member.md).
+**Cost.** `stop` waits for two surveys of the directories, of up to a second each. A server that has no disk holds the stop until one is mounted or the stop is cancelled. A member of 0.6.0 says nothing, and passes.

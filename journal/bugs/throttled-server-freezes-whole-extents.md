@@ -1,4 +1,4 @@
-# A throttled server freezes whole extents
+# A throttled server freezes whole extents (open)
 
 **Found by** a tester of release 0.6.0, who read the code behind the promises and showed it on real processes.
 
@@ -6,8 +6,4 @@
 
 **Cause.** `give_primaries` swaps each range in one slice, and `Mover::limit_frozen_pages` allows twice the longest slice of any swap.
 
-**Fix.** The relief uses the usual slices. The tester's case then found 2,063 pages frozen, with one for each further move.
-
-**Test.** `Throttled.ItHandsOverInTheUsualSlices`.
-
-**Cost.** A shard publishes two slices a beat. By arithmetic, one of Tarnby's hands over its 19 million primaries in 90 s, where it took about one.
+**Test.** `make open-bugs BUGS=throttled-server-freezes-whole-extents`.

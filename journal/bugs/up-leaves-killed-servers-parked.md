@@ -8,4 +8,4 @@
 
 **Test.** `ParkedPool.IsStartedAgainByUpThoughItsServersWereKilled`.
 
-**Later.** A server that was killed before it had parked did so when it was started again, and then held the stop. `up` now [orders the pool to resume](reboots-after-a-stop-lose-all.md), which replaced this fix: `ParkedPool.IsStartedAgainByUpThoughAServerWasKilledBeforeItHadParked`.
+**Left open.** A server that was killed before it had parked does so when it is started again, and then holds the stop. `make open-bugs BUGS=up-waits-for-a-killed-stop`.

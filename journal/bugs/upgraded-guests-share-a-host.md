@@ -10,4 +10,4 @@
 
 **Test.** `VirtualMachines.WithoutZonesAreNamedByEveryLeaderOnceZonesAreRequired`.
 
-**Cost.** None. A pool that 0.5.0 made still had the setting off, which was [fixed later](unzoned-guests-share-a-host.md).
+**Cost.** None. **What remains:** a pool that 0.5.0 made has the setting off until an operator sets it, and its check passes until then.

@@ -6,6 +6,4 @@
 
 **Cause.** Only a partner or a count of heartbeats shows up [a running image](../running-images.md). With neither, `lose_whole_copy` makes it the survivor. The partner's retained replica is never compared, so that drops its newer pages when it returns.
 
-**A fix** is written, but not in the tree, for where [the hypervisor tells of the image](../the-hypervisors-word.md). That entry says why the rest stays.
-
 **Test.** `make open-bugs BUGS=young-image-serves-old-pages`.

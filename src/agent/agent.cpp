@@ -257,6 +257,8 @@ void Agent::from_shard(ShardLink& link, const Frame& frame, Instant now) {
       frame, [&](const ClientWelcome& welcome) { leases_.on_welcome(link.shard, welcome, now); });
   if (frame.type != Renewed::kType) return;
   leases_.on_renewed(link.shard, asked, link.stamp, now);
+  confirmer_.tell(link,
+                  static_cast<uint64_t>(now.time_since_epoch() / (link.lease_length / 5)) + raw(link.shard));
 }
 
 void Agent::on_close(LinkId link, CloseReason reason, Instant now) {

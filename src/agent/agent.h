@@ -91,12 +91,8 @@ class Agent final : public Machine {
 
   /// An agent has no accesses of its own.
   struct RouteWatcher final : ConnectionUser {
-    explicit RouteWatcher(Agent& its_agent) : agent(its_agent) {}
-
     void on_routes_changed(Instant /*now*/) override { have_changed = true; }
-    void on_renewing(const ShardLink& link, Instant now) override { agent.confirmer_.tell(link, now); }
 
-    Agent& agent;
     bool have_changed = false;
   };
 
@@ -114,7 +110,7 @@ class Agent final : public Machine {
   const Handshakes& handshakes_;
   uint64_t nonce_;
   uint64_t starts_;
-  RouteWatcher route_watcher_{*this};
+  RouteWatcher route_watcher_;
   PoolConnection connection_;
   const Settings& settings_ = connection_.settings();
   Routes routes_ = connection_.routes();

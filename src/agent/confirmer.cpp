@@ -8,7 +8,6 @@ namespace {
 /// More than a client keeps open, as doubts and stragglers. A message ends once it lists as many, which keeps
 /// it within what a shard takes.
 constexpr size_t kMostOpen = 16384;
-constexpr int kTurnsInLease = 5;
 
 }  // namespace
 
@@ -24,8 +23,7 @@ void Confirmer::on_write(Guest& guest, const Location& location, uint64_t sequen
   }
 }
 
-void Confirmer::tell(const ShardLink& link, Instant now) {
-  const uint64_t turn = now.time_since_epoch() / (link.lease_length / kTurnsInLease) + raw(link.shard);
+void Confirmer::tell(const ShardLink& link, uint64_t turn) {
   GuestConfirmations news;
   size_t listed = 0;
   uint64_t place = 0;

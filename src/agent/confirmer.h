@@ -18,8 +18,8 @@ class Confirmer {
   /// False if no working guest would send it.
   [[nodiscard]] static bool on_confirmation(Guest& guest, Confirmation news);
   static void on_write(Guest& guest, const Location& location, uint64_t sequence);
-  /// Comes with each of the link's renewals.
-  void tell(const ShardLink& link, Instant now);
+  /// Comes at each of the link's renewals. `turn` rises by one a few times in a lease.
+  void tell(const ShardLink& link, uint64_t turn);
 
  private:
   Network& network_;

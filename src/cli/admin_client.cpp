@@ -97,7 +97,7 @@ std::optional<json> AdminClient::try_one_directory(const std::string& request) {
     endpoint_.close(std::exchange(link_, kNoLink));
     current_ = (current_ + 1) % directories_.size();
   }
-  if (mailbox_.disowned) throw OtherHistory(*mailbox_.disowned + " after this process started");
+  if (mailbox_.disowned) throw std::runtime_error(*mailbox_.disowned + " after this process started");
   if (!mailbox_.reply) return std::nullopt;
   return json::parse(*mailbox_.reply);
 }

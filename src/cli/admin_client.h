@@ -7,12 +7,6 @@
 
 namespace pagepool {
 
-/// The pool's history does not hold what the caller has seen.
-class OtherHistory : public std::runtime_error {
- public:
-  using runtime_error::runtime_error;
-};
-
 /// Sends the commands of docs/reference/admin.md to the leading directory. Calls block. One thread uses it.
 class AdminClient {
  public:

@@ -1,7 +1,5 @@
 #include "cli/directory_check.h"
 
-#include <fmt/core.h>
-
 #include <thread>
 
 namespace pagepool {
@@ -33,34 +31,6 @@ json fresh_survey(AdminClient& admin, Instant since, const std::function<bool(co
     if (1us * survey.value("survey_age_us", int64_t{0}) > elapsed) continue;
     if (is_well(survey) || clock_now() >= deadline) return survey;
   }
-}
-
-void require_directories_at(uint32_t level, std::string_view purpose, const Config& config) {
-  for (const DirectoryEntry& directory : config.directories) {
-    Config alone = config;
-    alone.directories = {directory};
-    const auto agreed = AdminClient(alone).agree_on_level();
-    if (!agreed) {
-      throw std::runtime_error(
-          fmt::format("cannot tell whether directory {} has format level {}: it is down or refuses us",
-                      directory.name, level));
-    }
-    if (*agreed < level)
-      throw std::runtime_error(fmt::format("too old for {}: directory {}", purpose, directory.name));
-  }
-}
-
-json require_etcd_members_at(uint32_t level, std::string_view purpose, AdminClient& admin) {
-  const auto obstacle_in = [&](const json& survey) -> std::string {
-    const auto levels = survey.at("etcd_levels").get<std::map<std::string, uint32_t>>();
-    for (const auto& [name, own] : levels) {
-      if (own < level) return fmt::format("too old for {}: the etcd member of {}. Restart it", purpose, name);
-    }
-    return levels.empty() ? "no etcd member says which format level it has" : "";
-  };
-  json survey = fresh_survey(admin, clock_now(), [&](const json& each) { return obstacle_in(each).empty(); });
-  if (const std::string obstacle = obstacle_in(survey); !obstacle.empty()) throw std::runtime_error(obstacle);
-  return survey;
 }
 
 json directories_with_other_keys(const json& survey) {

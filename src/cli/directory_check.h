@@ -17,11 +17,6 @@ struct DirectoryProbe {
 /// starting gets time to make it `is_well`.
 [[nodiscard]] nlohmann::json fresh_survey(AdminClient& admin, Instant since,
                                           const std::function<bool(const nlohmann::json&)>& is_well);
-/// Throws unless each runs, and has that format level. The leader cannot know the standbys.
-void require_directories_at(uint32_t level, std::string_view purpose, const Config& config);
-/// Throws unless each has said that it has that level. Returns the survey that shows it.
-[[nodiscard]] nlohmann::json require_etcd_members_at(uint32_t level, std::string_view purpose,
-                                                     AdminClient& admin);
 /// The names of those that do not accept just the leader's keys.
 [[nodiscard]] nlohmann::json directories_with_other_keys(const nlohmann::json& survey);
 

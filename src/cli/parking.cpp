@@ -241,6 +241,10 @@ Parked Parking::state() const {
   return {size - 1, size == 1};
 }
 
+void Parking::count_as_unparked() const {
+  if (state().stop != 0) mark_as_on_disk(0);
+}
+
 std::function<void()> Parking::unmarker() const {
   if (!memory_.files().contains(kOnDiskMark)) return [] {};
   return [mark = std::make_shared<Descriptor>(memory_.open(kOnDiskMark))] {

@@ -44,6 +44,8 @@ class Parking {
   void verify() const;
   /// What park() or unpark() last did, even in an earlier process, unless discard() came after.
   [[nodiscard]] Parked state() const;
+  /// Has memory that is parked count as read back, which would not change it.
+  void count_as_unparked() const;
   /// Returns a call, for any thread, that ends that state at once. Deleting the file takes too long for a
   /// shard.
   [[nodiscard]] std::function<void()> unmarker() const;

@@ -38,18 +38,6 @@ bool replace_old_memory(const Parking& parking, uint64_t stop, const Endpoint::L
   return replace_memory(parking, stop, log);
 }
 
-/// What the pool says of the history that a file has followed.
-enum class Known : uint8_t { kNoAnswer, kNo, kWithLosses, kYes };
-
-Known ask_pool_about(std::span<const Vintage> file, const Config& config) try {
-  const nlohmann::json status = AdminClient(config, seen_in(file)).status(0s);
-  return status.at("pages_lost") == 0 ? Known::kYes : Known::kWithLosses;
-} catch (const OtherHistory&) {
-  return Known::kNo;
-} catch (const std::runtime_error&) {
-  return Known::kNoAnswer;
-}
-
 /// No shard runs during parking, so none could be told. One client goes on with the directory that answered.
 bool has_stop_ended(AdminClient& admin) {
   try {
@@ -95,30 +83,18 @@ bool is_outdone(const Parking& parking, std::span<const ShardStats> shards) {
   return parked.stop != 0 || parked.is_unparked;
 }
 
-std::optional<bool> OldParkedFile::is_spare(std::span<const ShardStats> shards, std::span<const Vintage> file,
-                                            bool is_shown) const {
-  if (file.empty()) return is_shown;
-  if (!have_outlived(shards, file)) return false;
-  if (seen_in(file).position.index == 0)
-    return is_shown || std::ranges::all_of(file, [](const Vintage& each) { return each.shard == kNoShard; });
-  const Known known = ask_pool_about(file, config_);
-  if (known == Known::kNoAnswer) return std::nullopt;
-  // Pages that were given up while its disk was away may be in it.
-  return known == Known::kYes || (known == Known::kWithLosses && is_shown);
-}
-
 void OldParkedFile::review(std::span<const ShardStats> shards) try {
   const FileIdentity file = parking_.file_identity();
   if (!is_admitted(shards) || reviewed_ == file) return;
   const bool is_first = !std::exchange(reviewed_, file);
   const auto vintages = parking_.vintages();
-  const bool is_shown = std::get<0>(file) == std::get<0>(shown_) && std::get<1>(file) == std::get<1>(shown_);
-  const std::optional<bool> may_go = vintages ? is_spare(shards, *vintages, is_shown) : true;
-  is_foreign_ = may_go == false;
-  if (!may_go) {
-    reviewed_ = FileIdentity{};
-  } else if (is_foreign_) {
-    log_(fmt::format("keeps {}, which may have pages that this pool lacks", parking_.path().string()));
+  // A pool with an old table soon has later ids too, and only pages that are shown to it make it halt.
+  const bool is_known = std::get<0>(file) == std::get<0>(known_) && std::get<1>(file) == std::get<1>(known_);
+  is_foreign_ =
+      vintages && !(is_known && (vintages->empty() ? is_as_in_memory_ : have_outlived(shards, *vintages)));
+  if (is_foreign_) {
+    log_(fmt::format("keeps {}, which may have pages that this pool has never known",
+                     parking_.path().string()));
   } else if ((is_first || vintages) && parking_.file_identity() == file) {
     parking_.discard();
   }
@@ -152,12 +128,7 @@ void park(const Parking& parking, std::span<const ShardStats> shards, uint64_t s
                     parking.path().parent_path().string()));
     return std::this_thread::sleep_for(1s);
   }
-  // Later ids say nothing of a file from another history.
-  const auto file = prevails == Prevails::kMemory ? parking.vintages() : std::nullopt;
-  const Known known = file ? ask_pool_about(*file, config) : Known::kYes;
-  if (known == Known::kNoAnswer)
-    return log("does not park yet, because no directory says that its old file may go");
-  if (prevails == Prevails::kMemory && known != Known::kNo) {
+  if (prevails == Prevails::kMemory) {
     AdminClient admin(config, seen);
     return replace_file(parking, vintages_of(shards), stop, admin, log);
   }

@@ -15,23 +15,19 @@ namespace pagepool {
 /// also be mounted later.
 class OldParkedFile {
  public:
-  /// `shown` is the file whose pages the server has in its memory, if any.
-  OldParkedFile(const Parking& parking, const Config& config, const Endpoint::Log& log, FileIdentity shown)
-      : parking_(parking), config_(config), log_(log), shown_(std::move(shown)) {}
+  /// `known` is the file that the server has written, read, or compared with its memory.
+  OldParkedFile(const Parking& parking, const Endpoint::Log& log, FileIdentity known, bool is_as_in_memory)
+      : parking_(parking), log_(log), known_(std::move(known)), is_as_in_memory_(is_as_in_memory) {}
 
   void review(std::span<const ShardStats> shards);
   /// There is one that must stay.
   [[nodiscard]] bool is_foreign() const { return is_foreign_; }
 
  private:
-  /// Nothing while no directory answers.
-  [[nodiscard]] std::optional<bool> is_spare(std::span<const ShardStats> shards,
-                                             std::span<const Vintage> file, bool is_shown) const;
-
   const Parking& parking_;
-  const Config& config_;
   const Endpoint::Log& log_;
-  FileIdentity shown_;
+  FileIdentity known_;
+  bool is_as_in_memory_;
   std::optional<FileIdentity> reviewed_;
   bool is_foreign_ = false;
 };

@@ -315,6 +315,8 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
         running.emplace(config, profile, !options.zone, options.listen.hostname, memory, parking);
     std::optional<HttpServer> http;
     if (options.http) http.emplace(*options.http, pages_of(server));
+    log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
+                    format_address(profile.address)));
     const bool is_on_disk = parked.stop != 0 || parked.is_unparked;
     if (is_on_disk) report_ready();  // It is no member for as long as the pool is stopped.
     if (std::exchange(may_read_again, false) && is_outdone(parking, stats_of(server))) {
@@ -325,14 +327,11 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
       if (parking.state().is_unparked) known_file = parking.file_identity();
       continue;
     }
-    log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
-                    format_address(profile.address)));
-    Chores chores(server, memory, parking, log,
-                  {parking, config, log, is_on_disk ? known_file : FileIdentity{}});
+    Chores chores(server, memory, parking, log, {parking, log, known_file, is_on_disk});
     Stop stop(config, server, profile.server, signals, chores, log, is_on_disk);
     const Evicted told = attend(server, stop, chores);
     const bool may_be_the_last = !parked.is_unparked && !every_shard(server, distrusts_nothing);
-    // The next process then has nothing to read back.
+    // Without it, the next process would take itself for one after the power cut, and end the stop.
     const bool awaits_the_cut = parked.stop != 0 && every_shard(server, has_never_joined);
     memory.set_kept(told.errand != Errand::kNone || may_be_the_last || awaits_the_cut);
     if (told.errand == Errand::kNone) return Exit::kOk;

@@ -7,7 +7,6 @@
 #include "cli/parking.h"
 #include "runtime/block_supplier.h"
 #include "runtime/endpoint.h"
-#include "runtime/work_share.h"
 #include "server/shard.h"
 #include "service/counterfoils.h"
 
@@ -53,7 +52,6 @@ class ServerProcess {
   uint64_t id_ = random_value<uint64_t>();
   Counterfoils counterfoils_;
   BlockSupplier blocks_;
-  WorkShare sends_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
 };
 

@@ -1,7 +1,6 @@
 // Dropping regions. Every drop names an id, so that none can hit a later region of the same name.
 #include <fmt/core.h>
 
-#include "client/issuers.h"
 #include "client/session.h"
 #include "protocol/names.h"
 #include "runtime/require.h"
@@ -48,7 +47,6 @@ void Client::Impl::note_outcome(RegionVerb verb, const CallResult& result) {
   if (result.regions.size() != 1) return;
   const Region& region = result.regions.front();
   if (opens_a_region(verb)) {
-    note_opened(region.id, region.name);
     last_opened_[region.name] = {
         region, verb != RegionVerb::kRestore ? std::optional(result.checkpoint) : std::nullopt};
   }

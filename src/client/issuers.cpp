@@ -2,8 +2,6 @@
 
 #include <pthread.h>
 
-#include <array>
-#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -22,23 +20,7 @@ std::mutex issuers_mutex;
 [[maybe_unused]] const int kIssuersAtFork = pthread_atfork(
     [] { issuers_mutex.lock(); }, [] { issuers_mutex.unlock(); }, [] { issuers_mutex.unlock(); });
 
-/// Each has an id above a hash of its name.
-std::array<std::atomic<uint64_t>, size_t{1} << 16U> opened_names;
-
-uint64_t entry_of(uint32_t region, std::string_view name) {
-  return uint64_t{region} << 32U | static_cast<uint32_t>(std::hash<std::string_view>{}(name));
-}
-
 }  // namespace
-
-void note_opened(uint32_t region, std::string_view name) {
-  opened_names.at(region % opened_names.size()).store(entry_of(region, name), std::memory_order_relaxed);
-}
-
-bool names_another_region(uint32_t region, std::string_view name) {
-  const uint64_t entry = opened_names.at(region % opened_names.size()).load(std::memory_order_relaxed);
-  return entry != 0 && entry >> 32U == region && !name.empty() && entry != entry_of(region, name);
-}
 
 uint64_t first_issuer(PoolId pool, uint32_t region, uint64_t issuer) {
   const std::lock_guard held(issuers_mutex);

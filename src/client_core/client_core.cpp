@@ -13,7 +13,6 @@ ClientCore::ClientCore(Network& network, const Settings& settings, ClientProfile
 void ClientCore::on_lease_ended(Instant now) {
   sealed_.follow_lease();
   accesses_.refuse_all(now);
-  writes_.on_lapsed();
 }
 
 // With its record gone, a write that was sent again could land twice.

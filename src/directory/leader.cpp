@@ -1,7 +1,6 @@
 #include "directory/leader.h"
 
 #include "directory/serving/file_check.h"
-#include "directory/serving/pool_stop.h"
 #include "protocol/names.h"
 
 namespace pagepool::directory {
@@ -30,7 +29,6 @@ Leader::Leader(Network& network, ReplicatedLog& log, const Settings& settings, c
       events_(term_),
       admin_(term_, planner_, clients_, traffic_, corrupt_, settings_, agents_, survey, log.leader_name()) {
   term_.add_event("leader", log.leader_name() + " leads" + describe_differences(settings, term_));
-  PoolStop(term_).take_over();
 }
 
 bool Leader::on_accept(LinkId link, Role role, Instant connected, Instant now) {

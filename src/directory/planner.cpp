@@ -37,9 +37,7 @@ void Planner::run(LastReaders& readers, bool is_vouched) {
   if (!stopping_) {
     room_maker.run();
     drainer.run();
-    // A new server that had been given pages would vouch to the next leader. A restart has its own plan for
-    // primaries, and would undo each swap at once.
-    if (is_vouched && !restarter.is_busy()) balancer.relieve();
+    // A new server that had been given pages would vouch to the next leader.
     balancer.run(!is_vouched || room_maker.is_busy() || drainer.is_busy() || restarter.is_busy());
   } else if (term_.now() >= moves_end_by_) {
     mover.cancel_if([](Range /*range*/, const Move& /*move*/) { return true; });
@@ -92,7 +90,7 @@ void Planner::share_out_rates() {
       const ServerEntry& server = *table.shard(shard).server;
       own.revokes_ahead = server.is_emptying() && server.record.drain.batch == 0;
       own.paces.push_back({raw(job), {leaving.begin(), leaving.end()}, share});
-      if (drains && rate > 0 && drained->record.drain.bytes_per_second > 0)
+      if (drains && drained->record.drain.bytes_per_second > 0)
         own.rated.insert(own.rated.end(), leaving.begin(), leaving.end());
     }
   }

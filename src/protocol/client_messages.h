@@ -80,8 +80,6 @@ struct Renew {
   Instant lease_end{};
   bool anew = false;  ///< To an agent: the program has asked for a lease, so it need not have had one.
   std::vector<Voucher> vouchers;  ///< To an agent: those of the last Renewed.
-  uint32_t awaited = 0;           ///< The link's attempts that have had no answer.
-  bool tells_backups = false;     ///< They will hear the confirmation in time from the client itself.
 };
 
 struct Renewed {
@@ -90,10 +88,9 @@ struct Renewed {
   Instant stamp{};                ///< As in ClientWelcome.
   std::vector<Voucher> vouchers;  ///< From an agent.
   Allowance allowance{};
-  ClockId clock{};              ///< Which clock `stamp` was read from.
-  bool attests = false;         ///< The shard passes reads on as a backup, and takes them as a primary.
-  Duration lease{};             ///< The length that the next Renew may ask for. Zero leaves it as it was.
-  bool port_has_queue = false;  ///< As in Answer.
+  ClockId clock{};       ///< Which clock `stamp` was read from.
+  bool attests = false;  ///< The shard passes reads on as a backup, and takes them as a primary.
+  Duration lease{};      ///< The length that the next Renew may ask for. Zero leaves it as it was.
 };
 
 inline constexpr uint64_t kMostSuperseded = 4096;
@@ -165,7 +162,6 @@ struct Answer {
   bool is_repeat = false;  ///< The outcome is that of an earlier attempt with this write's number.
   /// Level 6. This refusal would only be repeated, until a TryAgain comes on this link or the routes change.
   bool stands = false;
-  bool port_has_queue = false;  ///< The server's heartbeats to all of its partners are late.
 };
 
 /// Level 6. Some refusal that stood no longer does.

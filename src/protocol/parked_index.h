@@ -27,7 +27,6 @@ struct Vintage {
   LifeId life{};
   ShardId shard{};          ///< The last id in it, if any.
   uint64_t heartbeats = 0;  ///< Under that id.
-  Position position;        ///< The latest that it has heard of. Release 0.6.0 wrote none.
 };
 
 struct ParkedIndex {

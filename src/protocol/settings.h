@@ -47,7 +47,7 @@ struct Settings {
   uint32_t resident_percent = 0;
   /// The most by which the rates of two clocks may differ.
   uint32_t clock_drift_percent = 10;
-  /// The most pages that one intent moves, and the most written pages that one revocation covers.
+  /// The most pages that one intent moves, and that one revocation covers.
   uint32_t move_range_pages = 1U << 18U;
   /// The most pages that a move publishes at a time. A shard has up to twice as many frozen.
   uint32_t move_slice_pages = 1024;

@@ -14,7 +14,6 @@
 namespace pagepool {
 
 class Endpoint;
-class WorkShare;
 
 /// An epoll loop that drives any number of machines, each through an Endpoint.
 ///
@@ -63,9 +62,6 @@ class Loop {
 
   /// For a shard, before it has links: those to other servers do not wait behind those of clients.
   void put_peers_first();
-  /// For a shard: while run() polls, it makes sends for the other members of `share`, as they do for it.
-  /// `share` must outlive every turn.
-  void share_sends(WorkShare& share, size_t member);
 
   /// From now on a local link that has been read gets no bell, which spares both of its ends a system call
   /// for each message. So has_ring_input() must come before each wait().

@@ -26,7 +26,7 @@ void PeerPriority::begin_round(Loop::Events& events, Instant now) {
 
 void PeerPriority::between_events() {
   if (!links_.has_peers()) return;
-  if (is_short_round_ && !links_.has_helper() && links_.has_lone_request()) {
+  if (is_short_round_ && links_.has_lone_request()) {
     links_.deliver_group();
     links_.flush();
   }

@@ -23,16 +23,8 @@ enum class Prevails : uint8_t { kMemory, kFile, kNeither };
   return vintages;
 }
 
-/// How far the file has followed the pool's history. Zeros if it has no pages, or does not say.
-[[nodiscard]] inline Bookmark seen_in(std::span<const Vintage> file) {
-  const auto latest =
-      std::ranges::max_element(file, {}, [](const Vintage& each) { return each.position.index; });
-  return latest != file.end() ? Bookmark{latest->life, latest->position} : Bookmark{};
-}
-
-/// Whether these shards' ids are later than the file's. A pool that has gone on from an old etcd soon has
-/// such ids too, so only seen_in() shows that it knows what it can do without. A file with no vintages may be
-/// of any.
+/// Whether the pool that admitted these shards has had the file's ids, and so knows what it can do without.
+/// One that began anew, or from an old etcd, does not. A file with no vintages may be of any.
 [[nodiscard]] inline bool have_outlived(std::span<const ShardStats> shards, std::span<const Vintage> file) {
   const auto is_outlived = [&](const Vintage& parked) {
     const auto is_later = [&](const ShardStats& shard) {

@@ -110,21 +110,6 @@ bool begins_with(const fs::path& file, std::string_view words) {
   return std::getline(std::ifstream(file), line) && line.starts_with(words);
 }
 
-bool has_write_cache(const fs::path& link) {
-  return !begins_with(whole_device_at(link) / "queue/write_cache", "write through");
-}
-
-/// For a mount that is out of sight. XFS always flushes, and only ext4 says elsewhere whether it does.
-bool may_skip_flushes(const fs::path& link) {
-  std::error_code absent;
-  if (!has_write_cache(link) || exists("/sys/fs/xfs" / link.filename(), absent)) return false;
-  std::ifstream options("/proc/fs/ext4" / link.filename() / "options");
-  for (std::string option; std::getline(options, option);) {
-    if (option == "barrier") return false;
-  }
-  return true;
-}
-
 bool is_device_in_memory(const fs::path& link, int layers) {
   const fs::path device = whole_device_at(link);
   const std::string name = device.filename();
@@ -185,14 +170,14 @@ bool is_in_memory(const fs::path& path, int layers) {
   if (mount.ignores_flushes) return true;
   if (is_of_another_machine(mount)) return false;  // First, since Lustre makes up a device number.
   const fs::path device = link_of(entry.st_dev);
-  if (mount.lacks_barriers && has_write_cache(device)) return true;
+  if (mount.lacks_barriers && !begins_with(whole_device_at(device) / "queue/write_cache", "write through"))
+    return true;
   if (system.f_type == BTRFS_SUPER_MAGIC) return is_btrfs_in_memory(path, layers);
   const bool is_overlay = system.f_type == OVERLAYFS_SUPER_MAGIC;
   if (!is_overlay && major(entry.st_dev) != 0) return is_device_in_memory(device, layers);
   if (leads_below(mount.source, system)) return is_in_memory(mount.source, layers + 1);
-  if (!is_overlay || lacks_block_map(path)) return true;
-  const std::vector<fs::path> devices = devices_with_room_for(bytes_of(system));
-  return is_any_in_memory(devices, layers) || std::ranges::any_of(devices, may_skip_flushes);
+  return !is_overlay || lacks_block_map(path) ||
+         is_any_in_memory(devices_with_room_for(bytes_of(system)), layers);
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ class NarrowWindow : public AgentStory {
     guest = join(7);
     const auto slow = attempts_at(kA, 6);
     now += 45ms;
-    for (const auto& attempt : slow) answer_late(kA, attempt.message);
+    for (const auto& attempt : slow) tell(link(kA), Answer{attempt.message.tag});
     std::ignore = network.take<Answer>(guest);
   }
 
@@ -32,10 +32,6 @@ class NarrowWindow : public AgentStory {
       tell(guest, access);
     }
     return network.take<Access>(link(shard));
-  }
-
-  void answer_late(ShardId shard, const Access& access) {
-    tell(link(shard), Answer{.tag = access.tag, .port_has_queue = true});
   }
 
   void move_to(ShardId primary, ShardId backup) {
@@ -65,7 +61,7 @@ TEST_F(NarrowWindow, HoldsWhereTheServerIsOnlyTheBackupButForNoOtherPage) {
 TEST_F(NarrowWindow, AServerThatHasStalledNarrowsNoWindowOfItsPartners) {
   move_to(kD, kE);
   now += settings.grace();
-  answer_late(kE, {.tag = 1});
+  tell(link(kE), TryAgain{});
   ASSERT_EQ(attempts_at(kD, 8).size(), 8);
   agent.on_turn(now += 110ms);
   ASSERT_EQ(network.take<Bounced>(guest).size(), 8);
@@ -76,44 +72,19 @@ TEST_F(NarrowWindow, AServerThatHasStalledNarrowsNoWindowOfItsPartners) {
 TEST_F(NarrowWindow, ADelayOnTheWayToEveryServerNarrowsNoFurther) {
   move_to(kD, kE);
   const auto sent_in_slow_round = [&] {
-    // Only until one waits, or a train would carry them past any limit.
-    auto sent = attempts_at(kD, 1);
-    for (size_t before = 0; sent.size() > before && sent.size() < 8;) {
-      before = sent.size();
-      for (const auto& next : attempts_at(kD, 1)) sent.push_back(next);
-    }
+    const auto sent = attempts_at(kD, 8);
     now += 45ms;
-    for (const auto& attempt : sent) answer_late(kD, attempt.message);
+    for (const auto& attempt : sent) tell(link(kD), Answer{attempt.message.tag});
     return sent.size();
   };
   for (int round = 0; round < 8; ++round) sent_in_slow_round();
   EXPECT_GE(sent_in_slow_round(), 4);
 }
 
-TEST_F(NarrowWindow, ADelayThatTheServersDoNotHaveNarrowsNothing) {
-  move_to(kD, kE);
-  for (int round = 0; round < 8; ++round) {
-    const auto sent = attempts_at(kD, 8);
-    ASSERT_EQ(sent.size(), 8);
-    now += 90ms;
-    for (const auto& attempt : sent) tell(link(kD), Answer{attempt.message.tag});
-  }
-}
-
-TEST_F(NarrowWindow, ThoseThatWaitForTheSameTwoShardsLeaveTogether) {
-  const auto first = attempts_at(kA, 20);
-  ASSERT_EQ(first.size(), 2);
-  answer_late(kA, first[0].message);
-  EXPECT_EQ(network.take<Access>(link(kA)).size(), 8);
-  EXPECT_FALSE(network.take_one<Answer>(guest).port_has_queue);
-}
-
 TEST_F(NarrowWindow, AttemptsGiveBackTheirRoomWhenTheirLinkBreaks) {
   ASSERT_EQ(attempts_at(kA, 3).size(), 2);
-  for (const ShardId backup : {kD, kE, kNoShard}) {
-    move_to(kC, backup);
-    EXPECT_TRUE(attempts_at(kC, 1).empty());
-  }
+  move_to(kC, kD);
+  EXPECT_TRUE(attempts_at(kC, 3).empty());
   agent.on_close(link(kA), CloseReason::kBroken, now);
   EXPECT_EQ(agent.on_turn(now), now);
   agent.on_turn(now);

@@ -183,10 +183,6 @@ TEST_F(Layers, AreADiskOnlyIfTheyCanBeFollowedToOne) {
                            "truncate -s 64G image; mkfs.ext4 -q -T largefile4 -O ^has_journal image; "
                            "mount -o loop image below; " +
                                as_in_a_container));
-  EXPECT_FALSE(makes_a_disk(disk,
-                            "truncate -s 32G image; mkfs.ext4 -q -T largefile4 -O ^has_journal image; "
-                            "mount -o loop,nobarrier image below; " +
-                                as_in_a_container));
   EXPECT_FALSE(makes_a_disk(disk, ext4 + "mount --bind below park; rm image"));
 
   const std::string kinds = file_contents("/proc/filesystems");

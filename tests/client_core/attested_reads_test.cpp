@@ -95,19 +95,6 @@ TEST_F(AttestedRead, AfterABackupHasProvedOnlyLateTheNextIsNotSentAgainUntilItMu
   EXPECT_EQ(outcome(read), "ok");
 }
 
-TEST_F(AttestedRead, NoneIsSentAgainEarlyWhereThePortHasLatelyHadAQueue) {
-  read.timeout = 5s;
-  for (int slow = 0; slow < 3; ++slow) {
-    submit(read);
-    now += 45ms;
-    tell(link(kA), Answer{.tag = access_at(kB).tag, .port_has_queue = true});
-  }
-  submit(read);
-  pass(settings.grace() - 1ms, false);
-  EXPECT_EQ(access_at(kB).primary, kA);
-  EXPECT_TRUE(quiet(kA));
-}
-
 TEST_F(AttestedRead, OneThatTheBackupBouncesIsSentStraightAtOnce) {
   submit(read);
   const Access bounced = access_at(kB);

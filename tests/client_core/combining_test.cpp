@@ -23,8 +23,6 @@ class Combining : public Joined {
 
   void run(std::initializer_list<size_t> part) {
     batch.failed.clear();
-    batch.labels.clear();
-    for (const size_t index : part) batch.labels.insert(Doubts::label_of(writes[index]));
     for (const size_t index : part) {
       std::erase(finished, &writes[index]);
       client.submit(writes[index], now, 0, &batch);
@@ -110,7 +108,7 @@ TEST_F(Combining, AChangedWriteThatGoesFirstLeavesTheOthersUnknownAndUnsent) {
   }
 }
 
-TEST_F(Combining, AfterALapseTheyAreSentOnlyWhenTheProgramRunsThemAgain) {
+TEST_F(Combining, AfterALapseTheyAreSentOnlyWhenTheProgramRunsOneAgain) {
   now += settings.host_lease;
   turn();
   for (const Request& write : std::span(writes).subspan(1)) {
@@ -127,31 +125,6 @@ TEST_F(Combining, AfterALapseTheyAreSentOnlyWhenTheProgramRunsThemAgain) {
   sent_again();
   pass(100ms);
   for (const Request& write : std::span(writes).subspan(1)) EXPECT_TRUE(write.resolvable());
-}
-
-TEST_F(Combining, AfterALapseNoneIsSentUntilOneCallHasThemAll) {
-  now += settings.host_lease;
-  turn();
-  renew();
-  welcome(kA, Standing::kContinued);
-  pass(1s);
-  run({1});
-  run({1, 2, 4});
-  run({2, 3, 4});
-  EXPECT_TRUE(quiet(kA));
-  for (const Request& write : std::span(writes).subspan(1)) {
-    EXPECT_EQ(outcome(write), "in_doubt");
-    EXPECT_FALSE(write.resolvable());
-  }
-
-  run({1, 2, 3, 4});
-  sent_again();
-  pass(100ms);
-  pass(1s);
-  run({2});
-  answer(kA, sent_again(), Verdict::kDone, 5);
-  run({1, 3, 4});
-  EXPECT_THAT(versions(), ElementsAre(1, 2, 3, 4, 5));
 }
 
 TEST_F(Combining, AWriteFromOutsideTheBatchIsNotCarriedWithIt) {

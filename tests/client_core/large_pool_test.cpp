@@ -55,51 +55,18 @@ TEST_F(ManyShards, AnUnusedLinkIsRenewedSeldomButInTime) {
   EXPECT_LE(longest_gap, settings.host_lease / 5);
 }
 
-TEST_F(ManyShards, ALinkThatIsUsedIsRenewedAsOftenAsInASmallPoolAndBesideItsAccesses) {
-  const auto read = [&] {
+TEST_F(ManyShards, ALinkThatIsUsedIsRenewedAsSeldomAndAsSafely) {
+  for (int round = 0; round < 100; ++round) {
     Request request = Request::read(region, 0, buffer);
     submit(request);
     const Access access = access_at(kA);
-    answer_as(kA);
+    EXPECT_GT(access.lease_end - (now + kShardsAhead), settings.link_timeout);
     answer(kA, access, Verdict::kDone);
-    return access.lease_end - (now + kShardsAhead);
-  };
-  for (int round = 0; round < 2; ++round, live(1s)) read();  // The first asks by an old stamp.
-  read();
-  renewals.clear();
-  int alone = 0;
-  for (int round = 0; round < 500; ++round) {
-    const int before = renewals[kA];
-    live(100ms);
-    alone += renewals[kA] - before;
-    EXPECT_GT(read(), 3700ms);
+    live(settings.host_lease / 5);
   }
-  EXPECT_NEAR(renewals[kA], 50, 2);
-  EXPECT_EQ(alone, 0);
-  live(2 * settings.host_lease);
+  EXPECT_NEAR(renewals[kA], 33, 1);
   EXPECT_GT(least_left, settings.link_timeout);
   EXPECT_LE(longest_gap, settings.host_lease / 5);
-}
-
-// The stage's shards are all of one process.
-TEST_F(ManyShards, SilentLinksToOneServerAreDialledOneAtATime) {
-  for (const Instant end = now + 4700ms; now < end; now += 10ms, turn()) {
-    answer_as(kA);  // It keeps the lease alive.
-    if (!network.take<Presence>(directory()).empty()) tell(directory(), Presence{});
-  }
-  std::set<ShardId> welcomed;
-  for (int round = 0; round < 40; ++round) {
-    std::vector<ShardId> dialled;
-    for (uint32_t id = 1; id <= kShards; ++id) {
-      const ShardId shard{id};
-      if (link(shard) != kNoLink && shard != kA && !welcomed.contains(shard)) dialled.push_back(shard);
-    }
-    ASSERT_EQ(dialled.size(), 1);
-    welcome(dialled.front(), Standing::kContinued);
-    welcomed.insert(dialled.front());
-    live(settings.heartbeat + 1ms);
-  }
-  EXPECT_EQ(welcomed.size(), 40);
 }
 
 TEST_F(ManyShards, APauseThatOutlastsALinksLeaseCostsOnlyThatLink) {

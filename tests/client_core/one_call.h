@@ -10,7 +10,6 @@ namespace pagepool {
 class OneCall final : public Gate {
  public:
   [[nodiscard]] uint64_t number_of(const Request& /*request*/) const override { return 0; }
-  [[nodiscard]] bool reruns(uint32_t label) const override { return labels.contains(label); }
   [[nodiscard]] Status on_turn(const Request& request) override {
     return failed.contains({request.region, request.page}) ? Status::retry : Status::ok;
   }
@@ -19,7 +18,6 @@ class OneCall final : public Gate {
   }
 
   std::set<std::pair<uint32_t, uint64_t>> failed;
-  std::set<uint32_t> labels;
 };
 
 }  // namespace pagepool

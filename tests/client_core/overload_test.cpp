@@ -129,12 +129,6 @@ TEST_F(Overload, AFractionOfAnAttemptIsAPauseAfterEach) {
   EXPECT_EQ(access_at(kA).key, key(1));
 }
 
-TEST_F(Overload, TheQuestionAboutAStallSaysHowManyAttemptsWait) {
-  for (Request& read : reads) submit(read);
-  pass(60ms, false);
-  EXPECT_EQ(network.take_one<Renew>(link(kA)).awaited, reads.size());
-}
-
 TEST_F(Overload, TimeoutsAloneHoldNothingBack) {
   for (int round = 0; round < 5; ++round) {
     for (Request& read : reads) submit(read);

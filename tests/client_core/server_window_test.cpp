@@ -7,10 +7,7 @@ namespace {
 
 class Window : public testing::Test {
  protected:
-  void SetUp() override {
-    window.set_has_queue(true);
-    window.on_round_trip(now - 1ms, now);
-  }
+  void SetUp() override { window.on_round_trip(now - 1ms, now); }
 
   /// Sends as many as it takes, up to `most`, once it is open. Returns how many that were.
   int send(int most) {
@@ -71,7 +68,6 @@ TEST_F(Window, AttemptsThatWaitForTheirOtherServerDoNotNarrowIt) {
 
 TEST_F(Window, TheSecondRoundTripOfAWriteOnALongPathIsNoQueue) {
   window = {};
-  window.set_has_queue(true);
   window.on_round_trip(now - 40ms, now);
   for (int writes = 0; writes < 10; ++writes) EXPECT_EQ(round(80ms), 64);
 }
@@ -82,24 +78,6 @@ TEST_F(Window, ADelayThatAllServersHaveIsPutUpWithUpToAPoint) {
   window.set_common_delay(100ms);
   round(100ms);
   EXPECT_LT(round(100ms), 64);
-}
-
-TEST_F(Window, ADelayThatTheServerDoesNotHaveNarrowsNothing) {
-  window.set_has_queue(false);
-  for (int slow = 0; slow < 12; ++slow) EXPECT_EQ(round(300ms), 64);
-}
-
-TEST_F(Window, OpensAgainSoonAfterTheQueueHasGoneThoughADelayStays) {
-  for (int slow = 0; slow < 12; ++slow) round(100ms);
-  window.set_has_queue(false);
-  const Instant gone = now;
-  while (round(30ms) < 64) ASSERT_LT(now, gone + 3s);
-}
-
-TEST_F(Window, ARouteThatHasBecomeLongerIsNotAQueueForEver) {
-  round(60ms);
-  const Instant changed = now;
-  while (round(60ms) < 64) ASSERT_LT(now, changed + 90s);
 }
 
 TEST_F(Window, ARouteThatHasBecomeMuchLongerIsNotAQueueForEver) {

@@ -294,16 +294,6 @@ TEST_F(Writes, ABatchSendsNothingMoreToAPageOnWhichOneOfItsWritesFailed) {
   EXPECT_TRUE(quiet(kA));
 }
 
-TEST_F(Writes, ShardsPassConfirmationsOnOnlyWhileALinkIsDown) {
-  pass(settings.host_lease / 5, false);
-  const Renew renewal = network.take_one<Renew>(link(kA));
-  EXPECT_TRUE(renewal.tells_backups);
-  tell(link(kA), Renewed{renewal.sent, now + kShardsAhead});
-  cut(link(kB));
-  pass(settings.host_lease / 5, false);
-  EXPECT_FALSE(network.take_one<Renew>(link(kA)).tells_backups);
-}
-
 TEST_F(Writes, ManyWritesBringARenewalThatConfirmsOnlyFinishedOnes) {
   uint64_t sequence = 0;
   for (int count = 0; count < 256; ++count) {
@@ -312,9 +302,7 @@ TEST_F(Writes, ManyWritesBringARenewalThatConfirmsOnlyFinishedOnes) {
     sequence = access.sequence;
     answer(kA, access, Verdict::kDone, 1);
   }
-  const Renew renewal = network.take_one<Renew>(link(kA));
-  EXPECT_EQ(renewal.confirmation.floor, sequence);
-  EXPECT_FALSE(renewal.tells_backups);
+  EXPECT_EQ(network.take_one<Renew>(link(kA)).confirmation.floor, sequence);
 }
 
 TEST_F(Writes, ADoubtIsListedOnceOnEachLink) {

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/slices.h"
 #include "directory/serving/shard_service.h"
 #include "protocol/agreement.h"
 #include "protocol/heartbeat_count.h"
@@ -71,8 +70,6 @@ class Absences : public Stage {
     run_until([&] { return status()["stop"]["parked"].size() == 4; });
   }
 
-  void resume() { ASSERT_EQ(admin({{"command", "stop"}, {"resume", true}})["resuming"], true); }
-
   /// The shards that were left unanswered ask again.
   void ask_again() {
     run_for(100ms);
@@ -82,29 +79,6 @@ class Absences : public Stage {
 
   static constexpr std::array kNames{"s0", "s1", "s2", "s3"};
 };
-
-TEST_F(Absences, TheReliefOfAThrottledServerWaitsForARestart) {
-  ASSERT_EQ(admin({{"command", "restart"}, {"servers", {"s0"}}, {"force", true}})["ok"], true);
-  copying = false;
-  run_until([&] { return step_of("s0") == AbsenceStep::kHandingOver; });
-  const auto throttle = [&](const std::string& name) {
-    for (FakeShard& each : shards)
-      each.cpu = {.used = 50, .denied = each.join.profile.server == name ? 50U : 0U};
-  };
-  throttle("s1");
-  run_for(200ms);
-  const uint64_t index = table().totals().index;
-  run_for(500ms);
-  EXPECT_EQ(table().totals().index, index) << "each undoes the other's swaps";
-
-  copying = true;
-  await_departure("s0");
-  revive("s0");
-  throttle("s0");
-  copying = true;
-  run_until([&] { return step_of("s0") == AbsenceStep::kRestarted; });
-  run_until([&] { return server("s0").usage.primaries == 0; });
-}
 
 TEST_F(Absences, EachServerLeavesAloneWithNoPrimariesAndGetsThemBackUnderAnyLeader) {
   const auto before = layout();
@@ -291,8 +265,6 @@ TEST_F(Absences, ARefusedStopNamesTheRoomThatAllServersOfADiskLack) {
 
 TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   park_all();
-  kill("s3");
-  resume();
   kill_leader();
   start_empty("s0");
   for (const char* name : {"s1", "s2"}) revive(name, 0, true);
@@ -307,45 +279,27 @@ TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   EXPECT_EQ(status()["pages_lost"], 0);
 }
 
-TEST_F(Absences, ASecondStopTakesBackTheOrderToResume) {
+TEST_F(Absences, ASecondStopLetsThePowerBeCutOnlyIfAParkedServerKeepsThePoolFromGoingOn) {
+  const auto stop_again = [&] {
+    admin({{"command", "stop"}});
+    ask_again();
+    return status()["may_switch_off"];
+  };
   park_all();
-  kill("s3");  // It is reading its disk.
-  for (const char* name : {"s0", "s1", "s2"}) revive(name, 0, true);
-  resume();
-  ask_again();
-  EXPECT_EQ(status()["may_switch_off"], false);
-  admin({{"command", "stop"}});
-  revive("s3", 0, true);
-  kill_leader();
-  ask_again();
-  EXPECT_EQ(status()["stop"]["unparked"].size(), 4);
   EXPECT_EQ(status()["may_switch_off"], true);
-}
-
-TEST_F(Absences, APoolResumesWithServersThatWereNeverSwitchedOff) {
-  park_all();
-  revive("s0", 0, true);
-  resume();
+  const uint64_t stop = shard("s3").join.parked_for;
+  kill("s3");  // It may be reading its disk.
+  for (const char* name : {"s0", "s1", "s2"}) revive(name, 0, true);
   ask_again();
-  EXPECT_EQ(status()["stop"], nullptr);
-  run_until_whole();
-}
-
-TEST_F(Absences, AnOrderToResumeCountsNoAnswerFromBeforeIt) {
-  park_all();
-  for (const char* name : kNames) revive(name, 0, true);
-  ask_again();
-  kill("s1");
-  resume();
-  ask_again();
-  EXPECT_EQ(status()["stop"]["silent"], Json({"s1"}));
+  EXPECT_EQ(stop_again(), false);
+  revive("s3", stop);
+  EXPECT_EQ(stop_again(), true);
 }
 
 TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
   park_all();
   kill("s0");
   for (const char* name : {"s1", "s2", "s3"}) revive(name, 0, true);
-  resume();
   run_for(1s);
   EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s1"}})["code"], "refused");
   run_until(
@@ -360,8 +314,6 @@ TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
 
 TEST_F(Absences, AStopOutlastsMachinesThatRunOnlyInTurn) {
   park_all();
-  for (const char* name : kNames) kill(name);
-  resume();
   for (int round = 0; round < 3; ++round) {
     for (const char* name : kNames) {
       revive(name, 0, true);
@@ -378,19 +330,18 @@ TEST_F(Absences, AStopOutlastsMachinesThatRunOnlyInTurn) {
   EXPECT_EQ(status()["stop"], nullptr);
 }
 
-TEST_F(Absences, AStopOutlastsRebootsInTurnAndTogether) {
+TEST_F(Absences, AStopOutlastsRebootsOfOneMachineAfterAnother) {
   park_all();
-  for (const bool in_turn : {false, true, false}) {
+  for (int round = 0; round < 2; ++round) {
     for (const char* name : kNames) {
       revive(name, 0, true);
-      if (in_turn) ask_again();
+      ask_again();
     }
-    ask_again();
-    ASSERT_EQ(status()["stop"]["unparked"].size(), 4);
+    ASSERT_EQ(status()["stop"]["parked"].size(), 4);
     EXPECT_EQ(status()["may_switch_off"], true);
     kill_leader();
   }
-  resume();
+  for (const char* name : kNames) revive(name, 0, true);
   ask_again();
   EXPECT_EQ(status()["stop"], nullptr);
 }
@@ -406,7 +357,6 @@ TEST_F(Absences, ADeathEndsNoStopWhileAServerThatWasBackIsOff) {
   park_all();
   kill("s0");
   for (const char* name : {"s1", "s2", "s3"}) revive(name, 0, true);
-  resume();
   ask_again();
   kill("s1");
   run_for(4 * settings.takeover);
@@ -421,7 +371,6 @@ TEST_F(Absences, MemoryThatWasReadBackCountsOnlyIfItsShardsTrustIt) {
     revive(name, 0, true);
     for (auto heir = shards.end() - 2; heir != shards.end(); ++heir) heir->join.retained_copies.clear();
   }
-  resume();
   ask_again();
   EXPECT_EQ(status()["stop"]["damaged"].size(), 4);
 }
@@ -446,7 +395,6 @@ TEST_F(Absences, NoRegionExpiresWhileThePoolIsStopped) {
   park_all();
   run_for(20s);
   for (const char* name : kNames) revive(name, 0, true);
-  resume();
   ask_again();
   run_for(6s);
   EXPECT_NE(table().region_named("r"), nullptr);
@@ -455,7 +403,6 @@ TEST_F(Absences, NoRegionExpiresWhileThePoolIsStopped) {
 TEST_F(Absences, OnlyAnOperatorStartsAPoolThatWouldLosePages) {
   park_all();
   for (const char* name : kNames) start_empty(name);
-  resume();
   ask_again();
   EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
   EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"servers", kNames}})["lost"]["r"], 8192);
@@ -528,27 +475,6 @@ TEST_F(Absences, OnlyMemoryThatWasParkedForTheLatestErrandCounts) {
   revive("s0", earlier);
   await_errand("s0", Errand::kPark);
   EXPECT_EQ(status()["stop"]["parking"], Json({"s0"}));
-}
-
-/// The parameter is how many commits the leader lives for, each of one change.
-class SplitStop : public Absences, public testing::WithParamInterface<int> {
- protected:
-  void TearDown() override { slice_caps = {}; }
-};
-
-INSTANTIATE_TEST_SUITE_P(AfterEach, SplitStop, testing::Range(0, 6));
-
-TEST_P(SplitStop, IsFinishedByTheNextLeader) {
-  slice_caps[raw(Pass::kCommit)] = 1;
-  deliver(leader().directory, leader().connect(Role::kOperator, now), AdminCall{R"({"command": "stop"})"},
-          now);
-  run_until([&] { return shard("s0").told.errand == Errand::kPark; });
-  for (int count = 0; count < GetParam(); ++count) step();
-  slice_caps = {};
-  kill_leader();
-  run_for(2s);
-  EXPECT_EQ(status()["stop"]["parking"], Json(kNames));
-  for (const char* name : kNames) EXPECT_EQ(shard(name).told.errand, Errand::kPark) << name;
 }
 
 using BlockedRestart = Stage;

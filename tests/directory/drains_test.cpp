@@ -188,25 +188,6 @@ TEST_F(ManyPartners, ShareAUsualRateUnlessTheOperatorGivesOne) {
   EXPECT_NEAR(total_after(2'000'000), 2'000'000, 26);
 }
 
-TEST_F(ManyPartners, HearOfTheirShareOfTheUsualRateOnlyWhenItHasShifted) {
-  start(14, {.shards = 2});
-  create("r", 400'000);
-  admin({{"command", "drain"}, {"server", "s0"}});
-  std::map<const FakeShard*, uint64_t> told;
-  int shifts = 0;
-  run_until([&] {
-    for (const FakeShard& one : shards) {
-      const uint64_t share = one.pages_per_second;
-      const uint64_t last = std::exchange(told[&one], share);
-      if (last == 0 || share == 0 || last == share) continue;
-      ++shifts;
-      EXPECT_GE(std::max(last, share) - std::min(last, share), share / 8);
-    }
-    return server("s0").usage.copies == 0;
-  });
-  EXPECT_GT(shifts, 0);
-}
-
 TEST_F(Drains, KeepsToItsRate) {
   const uint64_t copies = drain({{"rate", 1024 * kPageSize}})["copies"];
   uint64_t limit = 0;

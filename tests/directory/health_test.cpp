@@ -258,64 +258,6 @@ TEST_F(Sickness, TwoSickServersAreEmptiedWithoutLosingBothCopiesOfAPage) {
   EXPECT_EQ(status_of("s1")["copies"], 0);
 }
 
-TEST_F(Sickness, AServerThatStallsIsDrainedSoThatAnotherMayCrashMeanwhile) {
-  begin(5);
-  for (FakeShard& each : shards) each.pages_per_second = 16;
-  tell_all_clients(&FakeClient::stalling, {"s0"});
-  for (int round = 0; round < 60; ++round) {
-    health_rounds(1);
-    ASSERT_EQ(table().damaged_pages(), 0);
-  }
-  EXPECT_EQ(status_of("s0")["copies"], 0);
-  EXPECT_EQ(evictions(), 0);
-}
-
-TEST_F(Sickness, NoDrainsOrderHoldsBackTheCopiesOfAServerThatStalls) {
-  begin(8);
-  add_server("new", {.capacity_pages = 4096});
-  admin({{"command", "rebalance"}, {"enabled", false}});
-  health_rounds(2);
-  copying = false;
-  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s0"}, {"rate", 4096}})["ok"], true);
-  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s0"}, {"paused", true}})["ok"], true);
-  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s1"}, {"replacement", "new"}})["ok"], true);
-  kill("new");
-  health_rounds(10);
-  copying = true;
-  tell_all_clients(&FakeClient::stalling, {"s0", "s1"});
-  health_rounds(9);
-  for (const char* name : {"s0", "s1"}) {
-    EXPECT_EQ(status_of(name)["copies"], 0);
-    EXPECT_TRUE(server(name).evicted.empty());
-  }
-}
-
-TEST_F(Sickness, OneThatFirstPassedForASlowPortHasOnlyTheProbationOfItsSickness) {
-  begin(5);
-  accesses_per_page = 1;
-  for (FakeShard& each : shards) each.report.carried = each.messages = 10'000;
-  shard("s0").report.carried = shard("s0").messages = 5000;
-  shard("s0").queue = 100ms;
-  health_rounds(4);
-  ASSERT_EQ(status_of("s0")["throttled"], true);
-  tell_all_clients(&FakeClient::stalling, {"s0"});
-  ASSERT_LE(health_rounds_until("s0", "sick"), 10);
-  tell_all_clients(&FakeClient::stalling, {});
-  shard("s0").queue = {};
-  health_rounds(25);
-  EXPECT_EQ(status_of("s0")["throttled"], false);
-  EXPECT_GT(status_of("s0")["primaries"], 0);
-}
-
-TEST_F(Sickness, AnEmptiedServerStaysAMemberHoweverItStalls) {
-  begin(5);
-  stall = 900ms;
-  tell_all_clients(&FakeClient::stalling, {"s0"});
-  health_rounds(30);
-  EXPECT_EQ(sick(), Json::array({"s0"}));
-  EXPECT_EQ(evictions(), 0);
-}
-
 TEST_F(Sickness, AServerThatStallsIsNotEvictedIfItsCopiesFitNowhereElse) {
   begin(2);
   tell_all_clients(&FakeClient::stalling, {"s0"});
@@ -376,9 +318,7 @@ TEST_F(Sickness, ABusyServerThatStallsMostOfTheTimeIsSickUnlessItsPagesAreHot) {
   }
   hot_pages.clear();
   EXPECT_LE(health_rounds_until(backup, "sick"), 10);
-  health_rounds(1);
-  EXPECT_EQ(status_of(backup)["copies"], 0);
-  EXPECT_EQ(evictions(), 0);
+  EXPECT_EQ(evictions(), 1);
 }
 
 TEST_F(Sickness, ABusyServerIsHotByItsBytesThoughOthersServeAsManyAccesses) {
@@ -414,8 +354,7 @@ TEST_F(Sickness, ServersThatStarveInTurnAreNotTakenForHotPages) {
     health_rounds(7);
   }
   EXPECT_EQ(sick(), Json::array({"s0", "s1"}));
-  for (const char* name : {"s0", "s1"}) EXPECT_EQ(status_of(name)["copies"], 0);
-  EXPECT_EQ(evictions(), 0);
+  EXPECT_EQ(evictions(), 2);
 }
 
 TEST_F(Sickness, AServerThatStarvesIntoSilenceGetsNoPagesBackUntilItsProbationIsOver) {
@@ -470,7 +409,7 @@ TEST_F(Sickness, AStarvedServerGoesThoughOnlyOneMachineHasClients) {
     }
     health_rounds(1);
   }
-  EXPECT_EQ(status_of("s0")["copies"], 0);
+  EXPECT_EQ(evictions(), 1);
 }
 
 TEST_F(Sickness, BusyExcusesAServerThatClientsMissOnlyWhileItServesSome) {
@@ -491,8 +430,7 @@ TEST_F(Sickness, StallsThatFollowThePagesStopTheEvictionsAndRaiseAnAlert) {
     tell_all_clients(&FakeClient::stalling, {name});
     health_rounds(7);
   }
-  for (const auto& [id, one] : table().servers())
-    EXPECT_EQ(one.record.health.sick_count, one.name() == "s0" ? 1 : 0);
+  EXPECT_EQ(evictions(), 1);
   EXPECT_EQ(status()["evictions_stopped"],
             "taking the pages off s0 did not end the trouble, which now points to s1");
   EXPECT_GT(status_of("s1")["copies"], 0);

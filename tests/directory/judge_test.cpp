@@ -218,13 +218,7 @@ TEST_F(Judging, ServersThatAreKilledTogetherAreNot) {
 
 class Mistakes : public Judging {
  protected:
-  /// Five servers in turn are evicted for a stall, and come back well.
-  void SetUp() override {
-    begin(8);
-    for (const char* name : {"s0", "s1", "s2", "s3", "s4"}) {
-      EXPECT_LE(stall_out(name), settings.grace() + settings.heartbeat) << name;
-    }
-  }
+  void SetUp() override { begin(8); }
 
   /// Stalls a server until it is evicted, and lets it come back. Returns how long the eviction took.
   Duration stall_out(const std::string& name) {
@@ -234,28 +228,50 @@ class Mistakes : public Judging {
     run_for(5s);
     return took;
   }
+  void make_wary() {
+    for (const char* name : {"s0", "s1", "s2", "s3", "s4"}) stall_out(name);
+  }
 };
 
-TEST_F(Mistakes, DoNotDelayTheFailoverOfAServerThatStops) {
-  EXPECT_LE(stall_out("s5"), settings.grace() + settings.heartbeat);
+TEST_F(Mistakes, EachAfterTheFirstDoublesTheWaitUpToABoundUntilThePoolIsCalm) {
+  for (const char* name : {"s0", "s1"}) EXPECT_LE(stall_out(name), settings.grace() + settings.heartbeat);
+  for (const auto& [name, graces] : {std::pair("s2", 2), {"s3", 4}, {"s4", 8}, {"s5", 16}, {"s6", 16}})
+    EXPECT_NEAR(stall_out(name) / 1ms, graces * settings.grace() / 1ms, 2 * settings.heartbeat / 1ms) << name;
   run_for(3min);
   EXPECT_LE(stall_out("s7"), settings.silence + 2 * settings.heartbeat);
 }
 
+TEST_F(Mistakes, AboutOneServerOrOneFaultSayNothingOfThePool) {
+  for (const char* name : {"s0", "s1", "s2"}) set_state(name, State::kPaused);
+  run_until([&] { return evictions() == 3; });
+  for (const char* name : {"s0", "s1", "s2"}) set_state(name, State::kRunning);
+  run_for(5s);
+  EXPECT_LE(stall_out("s3"), settings.grace() + settings.heartbeat);
+
+  run_for(3min);
+  for (int count = 0; count < 2; ++count) stall_out("s4");
+  EXPECT_LE(stall_out("s5"), settings.grace() + settings.heartbeat);
+}
+
 TEST_F(Mistakes, DoNotDelayTheFailoverOfAProcessThatEnds) {
+  make_wary();
   kill("s5");
   EXPECT_LE(run_until([&] { return server("s5").members.empty(); }), 2 * kStep);
   run_for(5s);
   set_state("s6", State::kPaused);
-  run_for(100ms);
+  run_for(1s);
   kill("s6");
   EXPECT_LE(run_until([&] { return server("s6").members.empty(); }), settings.grace() + settings.heartbeat);
 }
 
-TEST_F(Mistakes, DoNotDelayTheSettlingOfACut) {
+TEST_F(Mistakes, DelayTheSettlingOfACutButDoNotPreventIt) {
+  make_wary();
   const Placement run = all_runs().front().value;
   cut(name_of(run.primary), name_of(run.backup));
-  EXPECT_LE(run_until([&] { return evictions() == 6; }), 9 * settings.grace());
+  run_for(15s);
+  EXPECT_EQ(evictions(), 5);
+  run_for(10s);
+  EXPECT_EQ(evictions(), 6);
 }
 
 TEST_F(Judging, AShortStallOfTheOnlyWholeCopyIsWaitedOut) {

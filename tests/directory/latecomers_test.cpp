@@ -86,24 +86,6 @@ TEST_F(LateClients, CopiesAreFencedWithTheirOrigin) {
   EXPECT_TRUE(is_in(copy_of(other, "")));
 }
 
-TEST_F(LateClients, CopiesOfACopyAreFencedWithItAndItsSiblingsAreNot) {
-  const Joined origin = join({.name = "origin"});
-  const Joined copy = copy_of(origin, "");
-  const Joined sibling = copy_of(origin, "");
-  const auto copy_through = [&](Joined forebear) {
-    return join({.name = "copy", .origin = origin.id, .forebears = {forebear.id}});
-  };
-  const Joined child = copy_through(copy);
-  const Joined nephew = copy_through(sibling);
-  kill_leader();
-  fence({{"host", raw(copy.id)}});
-  EXPECT_FALSE(is_in(child));
-  EXPECT_FALSE(is_in(copy_through(copy)));
-  EXPECT_TRUE(is_in(origin) && is_in(sibling) && is_in(nephew));
-  fence({{"host", raw(origin.id)}});
-  EXPECT_FALSE(is_in(nephew));
-}
-
 TEST_F(LateClients, SoTheyAreIfItHasLeft) {
   const Joined origin = join({.name = "origin"});
   leave(origin);

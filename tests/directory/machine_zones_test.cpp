@@ -56,21 +56,6 @@ TEST_F(VirtualMachines, WithoutZonesAreNamedByEveryLeaderOnceZonesAreRequired) {
   EXPECT_EQ(status()["servers_without_zones"], Json({"early"}));
 }
 
-TEST_F(VirtualMachines, WithoutZonesAreNamedInAnOldPoolAndRefusedOnceItIsUpgraded) {
-  settings.require_zones = false;
-  start_at(kLevel7 - 1, 3);
-  ASSERT_EQ(refusal_of("early", false), "");
-  EXPECT_EQ(status()["servers_without_zones"], Json({"early"}));
-  const Json upgrade{{"command", "upgrade"}, {"level", kLevel7}};
-  ASSERT_EQ(admin(upgrade).at("ok"), true);
-  EXPECT_EQ(status()["servers_without_zones"], Json({"early"}));
-  EXPECT_THAT(refusal_of("late", false), testing::HasSubstr("Give it --zone"));
-
-  ASSERT_EQ(admin({{"command", "settings"}, {"set", {{"require_zones", 0}}}}).at("ok"), true);
-  ASSERT_EQ(admin(upgrade).at("ok"), true);
-  EXPECT_EQ(status()["servers_without_zones"], Json::array());
-}
-
 TEST_F(VirtualMachines, ThatHaveBeenMembersOutlastAnEvictionOnceZonesAreRequired) {
   settings.require_zones = false;
   start(3);
@@ -81,18 +66,6 @@ TEST_F(VirtualMachines, ThatHaveBeenMembersOutlastAnEvictionOnceZonesAreRequired
   set_state("early", FakeShard::State::kRunning);
   run_until([&] { return !server("early").members.empty(); });
   EXPECT_THAT(refusal_of("late", false), testing::HasSubstr("Give it --zone"));
-}
-
-TEST_F(VirtualMachines, ThatHaveBeenMembersOutlastTheirProcessOnceZonesAreRequired) {
-  settings.require_zones = false;
-  start(3);
-  ASSERT_EQ(refusal_of("early", false), "");
-  ASSERT_EQ(admin({{"command", "settings"}, {"set", {{"require_zones", 1}}}}).at("ok"), true);
-  kill("early");
-  run_until([&] { return server("early").members.empty(); });
-  EXPECT_EQ(refusal_of("early", false), "");
-  EXPECT_FALSE(server("early").members.empty());
-  EXPECT_EQ(status()["servers_without_zones"], Json({"early"}));
 }
 
 TEST_F(VirtualMachines, NeedNoZoneInAPoolThatIsOlderThanTheSettingWhateverTheFileSays) {

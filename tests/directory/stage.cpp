@@ -261,8 +261,6 @@ void Stage::sample(FakeShard& shard) {
   Report& report = shard.report;
   report.sampled = 1s;
   report.busy = shard.work_in_a_second;
-  report.queue = shard.queue;
-  report.messages = shard.messages;
   shard.runs.for_each(kEverything, [&](Range range, const Placement& run) {
     if (run.primary != shard.join.shard) return;
     auto accesses = static_cast<uint64_t>(accesses_per_page * static_cast<double>(range.size()));
@@ -278,11 +276,10 @@ void Stage::sample(FakeShard& shard) {
 
 // As a real shard does, it pays for pages before it sends them.
 bool Stage::can_afford(FakeShard& shard, uint64_t pages) {
-  const auto [less, more] = std::minmax(shard.pages_per_second, shard.most_per_second);
-  const uint64_t rate = less > 0 ? less : more;
-  if (rate == 0) return true;
+  if (shard.pages_per_second == 0) return true;
   shard.paid_to = std::min(shard.paid_to, now);
-  shard.paid_pages += (now - std::exchange(shard.paid_to, now)) / 1.0s * static_cast<double>(rate);
+  shard.paid_pages +=
+      (now - std::exchange(shard.paid_to, now)) / 1.0s * static_cast<double>(shard.pages_per_second);
   if (shard.paid_pages < static_cast<double>(pages)) {
     shard.has_work = true;
     return false;
@@ -294,26 +291,18 @@ bool Stage::can_afford(FakeShard& shard, uint64_t pages) {
 
 void Stage::work(FakeShard& shard) {
   Directory& directory = shard.process->directory;
-  bool is_spent = false;
   for (const auto& [range, run] : shard.runs.entries(kEverything)) {
-    if (is_spent && !run.swaps()) continue;
     if (run.primary != shard.join.shard || (run.condition == Condition::kMerging && run.sources.empty()))
       continue;
-    if (const auto move = move_of(run); move && !move->swaps && !owners_.at(move->to)->takes_pages) {
-      shard.has_work = true;
-    } else if (run.target != kNoShard) {
+    if (run.target != kNoShard) {
       const Range slice = range.clipped_to({range.first, range.first + run.slice});
       const uint64_t pages = run.swaps() ? 0 : written_in(slice);
-      if (pages > 0 && !can_afford(shard, pages)) {
-        is_spent = true;
-        continue;
-      }
+      if (pages > 0 && !can_afford(shard, pages)) return;
       shard.pages_sent += pages;
       copies_moved += slice.size();
       deliver(directory, shard.link, Publish{slice, run.since}, now);
     } else if (run.incoming != kNoShard && owners_.at(run.incoming)->state == FakeShard::State::kRunning) {
-      is_spent = run.backup != kNoShard && !can_afford(shard, written_in(range));
-      if (is_spent) continue;
+      if (run.backup != kNoShard && !can_afford(shard, written_in(range))) return;
       shard.pages_sent += written_in(range);
       copies_moved += range.size();
       deliver(directory, shard.link, Filled{range, run.epoch, owners_.at(run.incoming)->full}, now);

@@ -50,11 +50,7 @@ struct FakeShard {
   std::set<std::string> cannot_hear;
   bool full = false;
   bool busy = false;
-  bool takes_pages = true;       ///< Otherwise no move to it ends.
-  uint64_t most_per_second = 0;  ///< Pages that it can send, whatever it is allowed. Zero is no limit.
   CpuShares cpu;
-  Duration queue{};       ///< Of its heartbeats.
-  uint64_t messages = 0;  ///< A second.
   bool drops_writes = false;
   Duration work_in_a_second{};
   Stopping stopping{};

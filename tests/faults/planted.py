@@ -66,7 +66,8 @@ BUGS = [
     Bug("drop_ignores_caches", "cached_region_dropped", "src/directory/serving/region_closer.cpp",
         "!caches_.is_recalled()", "false", "a dropped region was read from a cache"),
     Bug("batch_crowds_out_renewals", "batch_of_the_largest_size", "src/client_core/access/attempts.cpp",
-        "if (line == kNoLink)", "if (true)", "the batch got",
+        "if (!routes.has_room(*link, flight.writes())) return waits.wait_for_room(slot, link->shard, now); "
+        "if (!link->allowance.is_used_up(now))", "if (true)", "the batch got",
         also=(Edit("src/client/batches.cpp", "kStartsInTurn = 4096", "kStartsInTurn = 1U << 30U"),
               Edit("src/client/batches.cpp", "kLongestTurn = 1ms", "kLongestTurn = 1h"),
               Edit("src/client_core/order/lineup.h", "kMostAtStake = Doubts::kMost",

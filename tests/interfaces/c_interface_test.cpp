@@ -39,17 +39,6 @@ TEST_F(CInterface, AClientJoinsInTheJobThatItNames) {
   pagepool_close(task);
 }
 
-TEST_F(CInterface, AStoredHandleWhoseIdIsNowAnotherRegionsReachesNothing) {
-  const pagepool_region stored{.id = region.id, .pages = region.pages, .name = "of an earlier history"};
-  Page page{"mine"};
-  pagepool_request write = pagepool_write_request(&stored, 0, page.data());
-  EXPECT_EQ(pagepool_run(client, &write), PAGEPOOL_NO_REGION);
-  EXPECT_EQ(pagepool_write_bytes(client, &stored, 0, "mine", 4), PAGEPOOL_NO_REGION);
-  EXPECT_EQ(pagepool_read_bytes(client, &stored, 0, page.data(), 4), PAGEPOOL_NO_REGION);
-  ASSERT_EQ(pagepool_read_bytes(client, &region, 0, page.data(), page.size()), PAGEPOOL_OK);
-  EXPECT_EQ(page, Page{});
-}
-
 TEST_F(CInterface, BytesCrossIntoThePagesThatARegionHasGrownBy) {
   ASSERT_EQ(pagepool_grow(client, &region, 9), PAGEPOOL_OK) << pagepool_last_error();
   EXPECT_EQ(region.pages, 9);
@@ -84,30 +73,6 @@ TEST_F(CInterface, AWriteOfBytesThatIsRepeatedLandsOnceUnlessItsClientHasLooked)
     EXPECT_EQ(pagepool_read_bytes(client, &region, offset, found.data(), 4), PAGEPOOL_OK);
     EXPECT_STREQ(found.data(), "1111");
   }
-  pagepool_close(other);
-}
-
-TEST_F(CInterface, AnAccessThatFailsOrIsSkippedDoesNotMakeARepeatedWriteOfBytesANewOne) {
-  const std::string config = pool.config();
-  const pagepool_options options{.config = config.c_str(), .timeout_us = 30'000'000};
-  pagepool_client* other = nullptr;
-  ASSERT_EQ(pagepool_connect(&options, &other), PAGEPOOL_OK);
-  pagepool_region same{};
-  ASSERT_EQ(pagepool_open_region(other, region.name, &same), PAGEPOOL_OK);
-  const uint64_t offset = region.pages * PAGEPOOL_PAGE_SIZE - 2;  // Only its first two bytes land.
-  Page page{};
-  pagepool_request earlier = pagepool_read_request(&region, region.pages - 1, page.data());
-  ASSERT_EQ(pagepool_run(client, &earlier), PAGEPOOL_OK);
-  EXPECT_EQ(pagepool_write_bytes(client, &region, offset, "1111", 4), PAGEPOOL_OUT_OF_RANGE);
-
-  EXPECT_EQ(pagepool_run_unfinished(client, &earlier, 1), PAGEPOOL_OK);
-  EXPECT_EQ(pagepool_read_bytes(client, &region, offset + 2, page.data(), 2), PAGEPOOL_OUT_OF_RANGE);
-  EXPECT_EQ(pagepool_write_bytes(client, &region, offset + 2, "33", 2), PAGEPOOL_OUT_OF_RANGE);
-  EXPECT_EQ(pagepool_write_bytes(other, &same, offset, "22", 2), PAGEPOOL_OK);
-  EXPECT_EQ(pagepool_grow(client, &region, region.pages + 1), PAGEPOOL_OK);
-  EXPECT_EQ(pagepool_write_bytes(client, &region, offset, "1111", 4), PAGEPOOL_AMBIGUOUS);
-  EXPECT_EQ(pagepool_read_bytes(client, &region, offset, page.data(), 4), PAGEPOOL_OK);
-  EXPECT_STREQ(page.data(), "2211");
   pagepool_close(other);
 }
 

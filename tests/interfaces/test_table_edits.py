@@ -284,30 +284,6 @@ def test_copies_are_fenced_with_their_job_whatever_their_environment(pool, monke
             copied_table.writer(0)
 
 
-@pytest.mark.parametrize("is_table", [False, True])
-def test_the_copies_of_a_copy_are_fenced_with_it(create, pool, request, is_table):
-    def copy_of(handle):
-        return pickle.loads(pickle.dumps(handle))
-
-    def use(handle):
-        return handle.count_keys_stored() if is_table else add_one(handle)
-
-    with pagepool.Client(pool.config, timeout=60) as client:
-        origin = create() if is_table else client.create_region(request.node.name, 1)
-        copy = copy_of(origin)
-        use(copy)
-        its_client = max(host["id"] for host in pool.run("hosts")["hosts"])
-        child, sibling = copy_of(copy), copy_of(origin)
-        use(child)
-        pool.run("fence", str(its_client))
-        for descendant in (child, copy_of(child), copy_of(copy)):
-            with pytest.raises(pagepool.Fenced):
-                use(descendant)
-        for _ in range(20):
-            use(sibling)
-            sibling = copy_of(sibling)
-
-
 def test_a_copy_has_the_size_that_the_region_has_grown_to(pool):
     with pagepool.Client(pool.config, timeout=60) as client:
         region = client.create_region("grown-copy", 1)
@@ -326,11 +302,3 @@ def test_a_process_pool_is_told_of_a_copy_that_cannot_be_opened(create, pool):
         for call, handle in ((add_one, region), (pagepool.HashTable.drop, table)):
             with pytest.raises(pagepool.NoRegion):
                 workers.apply_async(call, (handle,)).get(120)
-
-
-def test_a_tally_that_is_refused_holds_back_no_other(pool, request):
-    with pagepool.Client(pool.config, timeout=60) as client:
-        region = client.create_region(request.node.name, 1)
-        with pytest.raises(pagepool.Invalid):
-            region.tally_many([0, 0, 0], 0, 8, [0, 5, 6], [-1, 1, 1])
-        assert [region.tally(0, 0, 8, 5), region.tally(0, 0, 8, 6)] == [1, 1]

@@ -1,18 +1,18 @@
 /* A pool of two servers, which hold one page, is stopped, started again or cancelled, and stopped once more.
  *
  * Once the operator has been told that the memory is on disk, any machine may lose power any number of times, until
- * the operator cancels the stop or orders the pool to resume. One disk may go bad, and any may be mounted
+ * the operator cancels the stop or every machine has been started again. One disk may go bad, and any may be mounted
  * late, though not after it has been read back. Joins may arrive late. The operator may order the stop again while
- * servers are coming back, which takes the order to resume back.
+ * servers are coming back, and cut the whole room's power if told so.
  *
- * The pool never resumes without the page's last write, and some server can always get that back.
+ * The pool never starts by itself without the page's last write, and some server can always get that back.
  */
 
 mtype = { none, parking, parked, unparked, emptied };
 mtype step[2] = none;
 byte number[2]; /* Of the errand that the directory last gave. */
 byte numbers, stops, acknowledged = 1;
-bit may_switch_off, was_switched_off[2], has_bad_disk, is_to_resume;
+bit may_switch_off, was_switched_off[2], has_bad_disk, may_cut_room;
 
 byte memory[2] = 1, disk[2]; /* The page's version, or zero. */
 bit is_member[2] = true, discards[2];
@@ -21,9 +21,7 @@ bit is_unparked[2];
 byte late_join[2]; /* The parked_for of one that is still on its way. */
 
 #define IS_STOPPED (step[0] != none)
-/* It has answered the call, which stop_call.pml checks. */
-#define IS_BACK(n) (!errand[n] && ((step[n] == parked && COUNTS(n, parked_for[n])) || \
-                    (step[n] == unparked && is_unparked[n]) || (step[n] == emptied && !memory[n])))
+#define IS_BACK(n) (step[n] == unparked || step[n] == emptied)
 #define KEEPS(n) (memory[n] == acknowledged || disk[n] == acknowledged)
 
 #ifdef WITHOUT_NUMBERED_STOPS
@@ -44,13 +42,13 @@ byte late_join[2]; /* The parked_for of one that is still on its way. */
 #define LOSES (step[0] == emptied && step[1] == emptied)
 #endif
 
-#ifdef WITHOUT_AWAITING_THE_ORDER
-#define IS_ORDERED (step[0] != parked && step[1] != parked)
+#ifdef WITHOUT_HEARING_A_PARKED_SERVER
+#define IS_HELD true
 #else
-#define IS_ORDERED is_to_resume
+#define IS_HELD (COUNTS(0, parked_for[0]) || COUNTS(1, parked_for[1]))
 #endif
 
-inline start_pool() { step[0] = none; step[1] = none; is_to_resume = false }
+inline start_pool() { step[0] = none; step[1] = none }
 
 #ifdef WITHOUT_UNMARKING_AT_ADMISSION
 #define IS_STILL_MARKED(n) (disk[n] != 0)
@@ -86,9 +84,9 @@ end:
        fi;
        is_unparked[n] = (memory[n] != 0); is_member[n] = false; discards[n] = false;
        errand[n] = 0; parked_for[n] = 0;
-       was_switched_off[n] = true }
+       was_switched_off[n] = true; may_switch_off = !was_switched_off[1 - n]; may_cut_room = false }
   :: d_step { may_switch_off && !has_bad_disk && !is_unparked[n] -> has_bad_disk = true; disk[n] = 0 }
-  :: assert(!may_switch_off || has_bad_disk || memory[n] == 0 || disk[n] == memory[n])
+  :: assert(!may_cut_room || has_bad_disk || memory[n] == 0 || disk[n] == memory[n])
   od
 }
 
@@ -100,11 +98,13 @@ end:
   :: d_step { !IS_STOPPED && stops < STOPS && memory[0] == memory[1] ->
        stops++; numbers++; number[0] = numbers; number[1] = numbers; step[0] = parking; step[1] = parking;
        is_member[0] = false; is_member[1] = false; was_switched_off[0] = false; was_switched_off[1] = false }
-  :: d_step { IS_STOPPED && step[0] != parking && step[1] != parking && !is_to_resume -> may_switch_off = true }
-  :: d_step { IS_STOPPED -> may_switch_off = false; is_to_resume = !is_to_resume }
-  :: d_step { IS_STOPPED && !was_switched_off[0] && !was_switched_off[1] -> may_switch_off = false; start_pool() }
-  :: d_step { IS_ORDERED && ARE_BACK && !LOSES -> start_pool() }
+  :: d_step { step[0] == parked && step[1] == parked && !was_switched_off[0] && !was_switched_off[1] ->
+       may_switch_off = true }
+  :: d_step { IS_STOPPED && step[0] != parking && step[1] != parking && IS_HELD -> may_cut_room = true }
+  :: d_step { IS_STOPPED && !was_switched_off[0] && !was_switched_off[1] ->
+       may_switch_off = false; may_cut_room = false; start_pool() }
+  :: d_step { ARE_BACK && !LOSES -> start_pool() }
   :: assert(KEEPS(0) || KEEPS(1))
-  :: assert(!may_switch_off || disk[0] == acknowledged || disk[1] == acknowledged)
+  :: assert(!may_cut_room || disk[0] == acknowledged || disk[1] == acknowledged)
   od
 }

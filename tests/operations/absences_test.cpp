@@ -74,10 +74,6 @@ class ParkedPool : public testing::Test {
 
   void start_and_read() const {
     pool.json({"up", "--dir", pool.dir()});
-    read();
-  }
-
-  void read() const {
     ASSERT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
     pool.json({"get", "kept", files / "out"});
     EXPECT_TRUE(file_contents(files / "out") == file_contents(files / "in"));
@@ -85,32 +81,6 @@ class ParkedPool : public testing::Test {
 
   void start(const std::string& server) const {
     pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
-  }
-
-  void await_servers() const {
-    const auto has_joined = [&](const char* server) {
-      const std::string log = pool.log(server);
-      return log.find("has the id", log.rfind("offering")) != std::string::npos;
-    };
-    ASSERT_TRUE(eventually([&] { return std::ranges::all_of(kServers, has_joined); }));
-  }
-
-  /// Each finds its new memory, and a file that it has never read.
-  void mount_and_restart() const {
-    for (const char* server : kServers) {
-      ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
-      rename(file_of(server).concat(".away"), file_of(server));
-      start_and_await_shards(server);
-    }
-  }
-
-  void await_foreign_files() const {
-    const auto is_kept = [&](const char* server) { return exists(file_of(server)); };
-    ASSERT_TRUE(eventually([&] {
-      return pool.status()["servers_with_foreign_files"].size() == kServers.size() ||
-             !std::ranges::all_of(kServers, is_kept);
-    }));
-    EXPECT_TRUE(std::ranges::all_of(kServers, is_kept));
   }
 
   /// Leaves the pool switched off, with each server's file of an earlier stop in place. See mount_latest().
@@ -177,39 +147,6 @@ TEST_F(ParkedPool, StaysStoppedThoughAllItsProcessesAreRestarted) {
   start_and_read();
 }
 
-TEST_F(ParkedPool, StaysStoppedThoughAllItsMachinesAreRebootedTogether) {
-  fill();
-  stop_and_switch_off();
-  for (const char* server : kServers) pool.json({"up", "--dir", pool.dir(), "--restart", server});
-  ASSERT_TRUE(eventually([&] {
-    nlohmann::json status = pool.status();
-    return status["stop"]["unparked"].size() == kServers.size() && status["may_switch_off"] == true;
-  }));
-  for (const char* server : kServers) pool.signal(server, SIGKILL);
-  for (const char* server : kServers) lose_power(server);
-  for (const char* server : kServers) start(server);
-  EXPECT_THAT(pool.run({"stop", "--resume"}).out, testing::HasSubstr("The pool goes on"));
-  read();
-}
-
-TEST_F(ParkedPool, IsStoppedAgainJustAsItResumes) {
-  fill();
-  stop_and_switch_off();
-  for (const char* server : kServers) start(server);
-  pool.json({"stop", "--resume"});
-  stop_and_switch_off({"stop", "--yes"});
-  start_and_read();
-}
-
-TEST_F(ParkedPool, IsStartedAgainByUpThoughAServerWasKilledBeforeItHadParked) {
-  fill();
-  pool.json({"stop"});
-  for (const char* server : kServers)
-    ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
-  remove(file_of("s2"));
-  start_and_read();
-}
-
 TEST_F(ParkedPool, KeepsFilesThatAreMountedLateFromAPoolThatHasBegunEmpty) {
   fill();
   stop_and_switch_off();
@@ -240,48 +177,17 @@ TEST_F(ParkedPool, KeepsFilesThatAreMountedLateFromAPoolThatHasBegunEmpty) {
   EXPECT_TRUE(eventually([&] { return !exists(file_of("s0")); }));
 }
 
-TEST_F(ParkedPool, DeletesAFileThatIsMountedLateOnceThePoolHasRepairedItsPages) {
+// It cannot tell this pool from one whose table is old.
+TEST_F(ParkedPool, KeepsAFileThatIsMountedAfterItsServerHasStarted) {
   fill();
   stop_and_switch_off();
   rename(file_of("s0"), file_of("s0").concat(".away"));
   start_and_read();
   rename(file_of("s0").concat(".away"), file_of("s0"));
-  EXPECT_TRUE(eventually([&] { return !exists(file_of("s0")); }));
-  stop_and_switch_off();
-  start_and_read();
-}
-
-TEST_F(ParkedPool, KeepsFilesThatAreMountedAfterTheirPagesWereGivenUp) {
-  fill();
-  stop_and_switch_off();
-  for (const char* server : kServers) {
-    rename(file_of(server), file_of(server).concat(".away"));
-    start(server);
-  }
-  ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["emptied"].size() == kServers.size(); }));
-  pool.json({"stop", "--cancel", "--yes"});
-  await_servers();
-  mount_and_restart();
-  await_foreign_files();
-}
-
-TEST_F(ParkedPool, KeepsFilesThatAreMountedLateFromAPoolWhoseTableIsOld) {
-  const std::filesystem::path table = pool.dir() / "etcd0";
-  const TemporaryFolder old(pool.dir());
-  end_directory();
-  copy(table / "voter", old / "voter", std::filesystem::copy_options::recursive);
-  for (const char* name : {"etcd0", "d0"}) start(name);
-  fill();
-  stop_and_switch_off();
-  end_directory();
-  remove_all(table / "voter");
-  rename(old / "voter", table / "voter");
-  for (const char* server : kServers) rename(file_of(server), file_of(server).concat(".away"));
-  for (const char* name : {"etcd0", "d0", "s0", "s1", "s2"}) start(name);
-  await_servers();
-  mount_and_restart();
-  await_foreign_files();
-  EXPECT_THAT(pool.run({"stop"}), FailsWith(1, "another history"));
+  const auto keepers = [&] { return pool.status()["servers_with_foreign_files"]; };
+  ASSERT_TRUE(eventually([&] { return !keepers().empty() || !exists(file_of("s0")); }));
+  ASSERT_TRUE(remove(file_of("s0")));
+  EXPECT_TRUE(eventually([&] { return keepers().empty(); }));
 }
 
 TEST_F(ParkedPool, IsNotStoppedWhileItsTableLiesInMemory) {
@@ -376,8 +282,7 @@ TEST_F(ParkedPool, ParksAgainIfItsServersWereKilledJustAsTheyWereAdmitted) {
   }
   ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["unparked"].size() == 2; }));
   for (const auto& [file, link] : links) create_hard_link(file, link);
-  start("s2");
-  pool.json({"stop", "--resume"});
+  pool.json({"up", "--dir", pool.dir(), "--restart", "s2"});
   write_text(files / "in", std::string(1 << 20, 'x'));
   pool.json({"put", "kept", files / "in"});
   ASSERT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
@@ -408,7 +313,6 @@ TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
   for (const char* server : kServers)
     pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
   ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["emptied"].size() == kServers.size(); }));
-  EXPECT_THAT(pool.run({"stop", "--resume"}), FailsWith(1, "going on may lose"));
   EXPECT_THAT(pool.run({"stop", "--cancel"}), FailsWith(1, "--yes"));
   EXPECT_THAT(pool.run({"stop", "--cancel"}), FailsWith(1, "Giving up on s0, s1, s2 loses"));
 

@@ -18,13 +18,6 @@ bool polls_for(BusyPoller& poller, Duration gap) {
   return has_polled;
 }
 
-void wait_in_vain(BusyPoller& poller, Duration span) {
-  poller.wait(clock_now() + span, [](Duration timeout) {
-    std::this_thread::sleep_for(timeout);
-    return false;
-  });
-}
-
 TEST(BusyPoller, SleepsWhileEventsAreSeldom) {
   BusyPoller poller(400us);
   for (int events = 0; events < 50; ++events) EXPECT_FALSE(polls_for(poller, 400us));
@@ -35,22 +28,6 @@ TEST(BusyPoller, PollsOnceEventsHaveComeOften) {
   EXPECT_FALSE(polls_for(poller, 0s));
   for (int events = 0; events < 50; ++events) polls_for(poller, 0s);
   EXPECT_TRUE(polls_for(poller, 0s));
-}
-
-TEST(BusyPoller, SleepsIfSeldomEventsComeJustAfterTimers) {
-  BusyPoller poller(2ms);
-  for (int events = 0; events < 50; ++events) {
-    wait_in_vain(poller, 2ms);
-    EXPECT_FALSE(polls_for(poller, 0s));
-  }
-}
-
-TEST(BusyPoller, PollsForItsLimitOnlyOnceBetweenEvents) {
-  BusyPoller poller(100ms);
-  for (int events = 0; events < 50; ++events) polls_for(poller, 0s);
-  ASSERT_TRUE(polls_for(poller, 0s));
-  wait_in_vain(poller, 150ms);
-  EXPECT_FALSE(polls_for(poller, 0s));
 }
 
 }  // namespace

@@ -79,29 +79,6 @@ TEST_F(Links, TheSystemPacesNeitherEndOfALinkForCopies) {
   EXPECT_GE(unpaced, 2U);
 }
 
-TEST_F(Links, BothEndsDelayAcknowledgementsAgainAfterAMessageThatGotNoAnswer) {
-  const std::vector<int> others = extra_descriptors();
-  const LinkId link = client.endpoint.dial(address);
-  ASSERT_TRUE(run_until([&] { return server.accepted.size() == 1; }));
-  std::vector<int> ends = extra_descriptors();
-  std::erase_if(ends, [&](int number) { return std::ranges::count(others, number) > 0; });
-  ASSERT_EQ(ends.size(), 2);
-  const auto is_hasty = [](int end) {
-    int on = 1;
-    socklen_t size = sizeof on;
-    return getsockopt(end, IPPROTO_TCP, TCP_QUICKACK, &on, &size) != 0 || on != 0;
-  };
-  for (const auto& [from, on, to] :
-       {std::tuple(&client, link, &server), std::tuple(&server, server.accepted.front(), &client)}) {
-    from->endpoint.send(on, Numbered{});
-    ASSERT_TRUE(run_until([hearer = to] { return !hearer->heard.empty(); }));
-    // As Linux does when its wait for an answer is over.
-    const int hasty = 1;
-    for (const int end : ends) setsockopt(end, IPPROTO_TCP, TCP_QUICKACK, &hasty, sizeof hasty);
-    EXPECT_TRUE(run_until([&] { return std::ranges::count_if(ends, is_hasty) == 1; }));
-  }
-}
-
 TEST_F(Links, AStreamMayBeCutAnywhere) {
   RawPeer peer(*this);
   peer.prove(Role::kClient);

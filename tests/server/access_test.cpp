@@ -40,11 +40,8 @@ TEST_F(Accesses, WhatAClientConfirmsIsPassedOnOnceOnEachLink) {
   start(pair(kSelf, kSecond, 1));
   const LinkId client = connect_client(1);
   LinkId link = partner(kSecond);
-  const auto passed_on = [&](const Confirmation& confirmation, bool tells_backups = false) {
-    tell(client, Renew{.sent = now_,
-                       .confirmation = confirmation,
-                       .lease_end = now_ + Settings{}.host_lease,
-                       .tells_backups = tells_backups});
+  const auto passed_on = [&](const Confirmation& confirmation) {
+    tell(client, Renew{now_, confirmation, now_ + Settings{}.host_lease});
     std::vector<Confirmation> heard;
     for (int beat = 0; beat < 8; ++beat) {
       pass(Settings{}.heartbeat);
@@ -63,10 +60,6 @@ TEST_F(Accesses, WhatAClientConfirmsIsPassedOnOnceOnEachLink) {
   shard_.on_close(link, CloseReason::kBroken, now_);
   link = network_.link_to(address_of(kSecond));
   EXPECT_EQ(passed_on({}), (Heard{{20, {3, 4}}}));
-
-  // Not while the client tells them itself.
-  EXPECT_EQ(passed_on({30, {}, 20}, true), Heard{});
-  EXPECT_EQ(passed_on({}), (Heard{{30, {}, 20}}));
 }
 
 TEST_F(Accesses, AWriteFromBeforeThisShardBecamePrimaryIsRefused) {

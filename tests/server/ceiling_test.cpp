@@ -54,12 +54,6 @@ TEST_F(Capped, ALongDelayIsMadeUpOnlyInPartAndAtTwiceTheRate) {
   EXPECT_NEAR(send_for(10s), 1.02, 0.005);
 }
 
-TEST_F(Capped, TheWaitBeforeTheFirstChunkIsNotMadeUp) {
-  std::ignore = ceiling_.offer(kChunk, kRate, now_);
-  now_ += 200ms;
-  EXPECT_NEAR(send_for(100ms), 1, 0.02);
-}
-
 TEST_F(Capped, TheWaitAtTheEndOfAMoveIsMadeUpInTheNext) {
   double total = 0;
   for (int move = 0; move < 50; ++move) {

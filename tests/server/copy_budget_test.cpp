@@ -125,14 +125,6 @@ TEST_F(Chunks, ARepairsAreWhole) { EXPECT_EQ(speed_up_to(50, Priority::kRepair),
 
 TEST_F(Chunks, SoAreADrainsOnAFastLink) { EXPECT_EQ(speed_up_to(120, Priority::kDrain), kMostChunkPages); }
 
-TEST_F(Chunks, GrowAtALowPaceOnlyWhileTheyCrossQuickly) {
-  ASSERT_EQ(speed_up_to(1, Priority::kDrain), 1);
-  budget_.on_probe(200us, 200us, 0s);
-  budget_.on_chunk(4, 250us);
-  budget_.on_chunk(8, 300us);
-  EXPECT_EQ(speed_up_to(8, Priority::kDrain), 8);
-}
-
 TEST_F(Chunks, ADrainsLeaveEvenlyThoughTheirCreditComesAtOnce) {
   speed_up_to(38, Priority::kDrain);
   EXPECT_LE(sent_in(100us, Priority::kDrain), 3);

@@ -57,28 +57,6 @@ TEST_F(Heartbeats, APartnerIsSuspectedAtTheFirstHeartbeatAfterAWholeSilenceAndUn
   EXPECT_TRUE(beat_for(kStageSettings.heartbeat, [] {}).suspects.empty());
 }
 
-TEST_F(Heartbeats, ClientsHearWhetherTheyAllWaitInAQueue) {
-  const LinkId client = connect_client(1);
-  for (const bool queued : {false, true, false}) {
-    beat_for(1s, [&] { answer_heartbeats(queued ? 30ms : 0ms); });
-    tell(client, Renew{.sent = now_, .lease_end = now_ + kStageSettings.host_lease});
-    EXPECT_EQ(network_.take<Renewed>(client).back().message.port_has_queue, queued);
-    tell(client, Access{.key = page_key(99, 0), .lease_end = now_ + kStageSettings.host_lease});
-    EXPECT_EQ(answer(client).port_has_queue, queued);
-  }
-}
-
-TEST_F(Heartbeats, AttemptsThatMayWaitForASuspectLeaveTheirLinkRoomForOthers) {
-  const LinkId client = connect_client(1);
-  const auto allowed_beside_eight = [&] {
-    tell(client, Renew{.sent = now_, .lease_end = now_ + kStageSettings.host_lease, .awaited = 8});
-    return raw(network_.take<Renewed>(client).back().message.allowance) / kPartsOfAttempt;
-  };
-  EXPECT_EQ(allowed_beside_eight(), 8);
-  ASSERT_EQ(beat_for(700ms, [] {}).suspects, std::vector{kSecond});
-  for (int renewal = 0; renewal < 10; ++renewal) EXPECT_EQ(allowed_beside_eight(), 24);
-}
-
 TEST_F(Heartbeats, AShardThatWasItselfStoppedSuspectsNobody) {
   answer_heartbeats();
   pass(1s);

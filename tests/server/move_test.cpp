@@ -285,26 +285,6 @@ class DrainedMoves : public ShardStage {
     tell(directory(), view);
   }
 
-  /// Writes so many pages, and sets `move_range_pages`.
-  void fill_large(uint64_t pages, uint64_t limit) {
-    tell(directory(), View{.self = kSelf,
-                           .position = {1, 1},
-                           .horizon = Epoch{2},
-                           .newest = kThird,
-                           .newest_client = kNewestClient,
-                           .settings = {{"move_range_pages", limit}}});
-    for (uint64_t page = 0; page < pages; ++page) {
-      Access write = access(Operation::write, 1);
-      write.key = kLarge.first + page;
-      write.sequence = page + 1;
-      write.checksum = page_checksum(write.key, filled(1));
-      tell(holder_, write, filled(1));
-      confirm_writes(kSecond);
-    }
-    ASSERT_EQ(shard_.stats().pages_held, pages);
-    std::ignore = network_.take<Mapping>(holder_);
-  }
-
   bool is_granted(Range range) {
     Access read = access(Operation::read, 1);
     read.key = range.first;
@@ -324,16 +304,7 @@ class DrainedMoves : public ShardStage {
   uint64_t intents_ = 1;
 };
 
-TEST_F(DrainedMoves, OneRevocationCoversAllOfASparseShard) {
-  fill_large(kLast.end - kRun.first, kLast.end - kRun.first);
-  show(kNext, kThird, true);
-  EXPECT_EQ(revoked(), (std::vector<Range>{{kRun.first, kLarge.end}}));
-  show(kLarge, kThird, true);
-  EXPECT_EQ(revoked(), std::vector<Range>{});
-}
-
-TEST_F(DrainedMoves, OtherwiseItCoversTheNextPagesUpToTheLimitAndNoMore) {
-  fill_large(kLast.end - kRun.first + 1, kLast.end - kRun.first);
+TEST_F(DrainedMoves, OneRevocationCoversTheNextGibibyteAndNoMore) {
   ASSERT_TRUE(is_granted(kLarge));
   show(kNext, kThird, true);
   EXPECT_EQ(revoked(), (std::vector<Range>{{kRun.first, kLast.end}}));
@@ -360,7 +331,7 @@ TEST_F(DrainedMoves, ThoseThatShareARevocationEachWaitForIt) {
   EXPECT_TRUE(revoke.range.covers(kNext));
   EXPECT_EQ(bulk(kThird), kNoLink);
   tell(holder_, Revoked{revoke.id});
-  for (int move = 0; move < 2; ++move) confirm_pages(kThird);
+  confirm_pages(kThird);
   EXPECT_EQ(network_.take<Publish>(directory()).size(), 2U);
 }
 

@@ -57,7 +57,8 @@ TEST_F(ShortenedRun, ItsRepairKeepsItsPlaceInTheLine) {
     change({first, page < 4 ? first + 1 : kRun.end}, kept_by(kSelf, kThird, {kThird}, 2 + page));
   }
   shorten();
-  for (int repair = 0; repair < 5; ++repair) confirm_pages(kThird);
+  confirm_pages(kThird);
+  confirm_pages(kThird);
   uint64_t repaired = 0;
   for (const auto& [report, none] : network_.take<Filled>(directory())) repaired += report.range.size();
   EXPECT_EQ(repaired, kRest.size());

@@ -6,7 +6,7 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kBeat = kStageSettings.heartbeat;
-/// In which the link for writes has one turn.
+/// In which each link has one turn.
 constexpr Duration kRound = kStageSettings.host_lease / 2;
 constexpr ShardId kSibling{100};
 
@@ -33,7 +33,7 @@ class RestingLinks : public ShardStage {
     for (const Instant end = context_->now + span; context_->now < end;) {
       context_->now += kBeat;
       if (sibling_hears_) server_->heard = context_->now - 1ms;
-      if (sibling_hears_ && sibling_gets_pongs_) server_->beat = context_->now - 1ms;
+      if (sibling_hears_ && sibling_gets_pongs_) server_->answered = context_->now - 1ms;
       siblings_.on_named_hung(named_, context_->now - 1ms);
       partners_->on_heartbeat({kThird});
       partners_->on_turn();
@@ -68,10 +68,10 @@ class RestingLinks : public ShardStage {
 };
 
 TEST_F(RestingLinks, TakeTurnsWhileASiblingHearsTheServer) {
-  EXPECT_EQ(pings_in(8 * kRound), 8 + 5);
+  EXPECT_EQ(pings_in(4 * kRound), 8);
   EXPECT_FALSE(partners_->take_news());
   sibling_hears_ = false;
-  EXPECT_NEAR(pings_in(3s), 20, 1) << "one at every third heartbeat, and those are the turns too";
+  EXPECT_NEAR(pings_in(2s), 21, 1) << "one at every other heartbeat, and the turns";
   EXPECT_FALSE(partners_->take_news());
 }
 
@@ -90,7 +90,7 @@ TEST_F(RestingLinks, LeaveTheQuestionToASiblingThatHasAskedIt) {
 TEST_F(RestingLinks, TellOfAFinishedWriteAtTheNextHeartbeat) {
   partners_->on_heard(kThird, writes_);
   EXPECT_EQ(pings_in(kBeat), 1);
-  EXPECT_EQ(pings_in(8 * kRound), 8 + 5);
+  EXPECT_EQ(pings_in(4 * kRound), 8);
 }
 
 TEST_F(RestingLinks, BehindAQueueOnlyManyFinishedWritesBringAPing) {
@@ -104,8 +104,8 @@ TEST_F(RestingLinks, BehindAQueueOnlyManyFinishedWritesBringAPing) {
     return pings_in(kBeat);
   };
   size_t pings = 0;
-  for (int beat = 0; beat < 8 * kRound / kBeat; ++beat) pings += pings_after(beat % 5 == 0 ? 1 : 0);
-  EXPECT_EQ(pings, 8 + 5) << "only the turns";
+  for (int beat = 0; beat < kRound / kBeat; ++beat) pings += pings_after(beat % 5 == 0 ? 1 : 0);
+  EXPECT_EQ(pings, 2);
   for (int beat = 0; beat < 5; ++beat) EXPECT_GE(pings_after(16), 1) << "the backup may be full by now";
 }
 
@@ -148,63 +148,6 @@ TEST_F(RestingLinks, AskForThoseNamesThoughTheServerIsHeard) {
     EXPECT_GE(pings_in(kStageSettings.brief_silence() + kBeat), 1);
   answer_ping(heartbeats_, {.asked = context_->now, .hung = {kSecond}});
   EXPECT_EQ(siblings_.named_hung_since(context_->now), std::vector{kSecond});
-}
-
-TEST_F(RestingLinks, TakeThoseNamesFromAPingTooAndThenAskNothing) {
-  sibling_hears_ = false;
-  size_t pings = 0;
-  for (int beat = 0; beat < 8 * kRound / kBeat; ++beat) {
-    partners_->on_heard(kThird, kNoLink);
-    partners_->on_ping(kThird, {.hung = {kSecond}});
-    pings += pings_in(kBeat);
-  }
-  EXPECT_EQ(pings, 8 + 5) << "only the turns";
-  EXPECT_EQ(siblings_.named_hung_since(context_->now - kBeat), std::vector{kSecond});
-}
-
-TEST_F(RestingLinks, NameHungSiblingsInTheirPings) {
-  std::ignore = siblings_.beat(kSibling, context_->now, context_->now);
-  pings_in(1s);
-  for (const Instant end = context_->now + 2 * kRound; context_->now < end; context_->now += kBeat) {
-    partners_->on_heard(kThird, writes_);
-    partners_->on_heartbeat({kThird});
-    partners_->on_turn();
-  }
-  for (const LinkId link : {writes_, heartbeats_})
-    EXPECT_EQ(network_.take<Ping>(link).at(0).message.hung, std::vector{kSibling});
-}
-
-// As they are by every partner of a server that has yet to hear of its eviction.
-TEST_F(RestingLinks, ThatAreRefusedAreDialledLessAndLessOften) {
-  sibling_hears_ = false;
-  const auto dials_in = [&](Duration span) {
-    size_t dials = 0;
-    for (const Instant end = context_->now + span; context_->now < end; context_->now += kBeat) {
-      partners_->on_heartbeat({kThird});
-      for (LinkId link = network_.link_to(address_of(kThird)); partners_->shard_at(link) == kThird;
-           link = network_.link_to(address_of(kThird)), ++dials)
-        partners_->on_close(link);
-    }
-    return dials;
-  };
-  EXPECT_LE(dials_in(10s), 25);
-  EXPECT_LE(dials_in(30s), 20);
-  server_->next_dial = context_->now;  // A sibling's dial has been answered.
-  EXPECT_EQ(dials_in(kBeat), 1);
-}
-
-TEST_F(RestingLinks, ThatAreStuckWaitWhileASiblingDialsTheSameServer) {
-  answered_.clear();
-  partners_->on_write_sent(kThird);
-  server_->next_dial = context_->now + 5s;
-  pings_in(5s - kBeat);
-  EXPECT_TRUE(is_suspected());
-  EXPECT_EQ(partners_->link_to(kThird), writes_);
-  pings_in(kBeat);
-  EXPECT_NE(partners_->link_to(kThird), writes_);
-  EXPECT_GT(server_->next_dial.load(), context_->now + 1s);
-  partners_->on_heard(kThird, partners_->link_to(kThird));
-  EXPECT_LE(server_->next_dial.load(), context_->now);
 }
 
 TEST_F(RestingLinks, ShowAShardThatHangsAlone) {
@@ -260,19 +203,6 @@ TEST_F(RestingLinks, TakeNoWriteThatTheBackupDropsForACut) {
     pings_in(1700ms);
   }
   EXPECT_FALSE(partners_->take_news());
-}
-
-TEST_F(RestingLinks, PassConfirmationsOnTwiceInALease) {
-  const LinkId client = connect_client(1);
-  const LinkId link = partner(kSecond);
-  size_t passed_on = 0;
-  for (uint64_t beat = 0; beat < 4 * kRound / kBeat; ++beat) {
-    tell(client, Renew{now_, {beat + 2}, now_ + kStageSettings.host_lease});
-    pass(kBeat);
-    for (const auto& [ping, none] : network_.take<Ping>(link)) tell(link, Pong{ping.number, ping.asked});
-    passed_on += network_.take<Confirmations>(link).size();
-  }
-  EXPECT_NEAR(passed_on, 4, 1);
 }
 
 TEST_F(RestingLinks, AreNotBlamedByAServerThatWasItselfStopped) {

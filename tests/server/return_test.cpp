@@ -130,32 +130,6 @@ TEST_F(Return, ASuccessorKeepsOnlyThePagesWhoseWholeVersionsMatch) {
   EXPECT_FALSE(old().pages.find(kPage + 1));
 }
 
-TEST_F(Return, AHotPageIsReplacedOnlyOnceItsRecordsAreThinnedOutAndInItsTurn) {
-  constexpr uint64_t kWrites = 2000;
-  start(pair(kSecond, kSelf, 1));
-  const LinkId former = connect_peer(kSecond);
-  for (uint64_t count = 1; count <= kWrites; ++count) {
-    const WriteRecord record{kPage, ClientId{1}, count, count};
-    tell(former, Replicate{count, 1, Epoch{1}, {Epoch{1}, count}, page_checksum(kPage, filled(1)), record},
-         filled(1));
-  }
-  tell(former, Ping{1, now_, 0ms, kWrites + 1});
-  const LinkId primary = come_back();
-  ASSERT_EQ(old().records.size(), kWrites);
-
-  const PageHeader newer{kPage, {Epoch{2}, kWrites + 1}, page_checksum(kPage, filled(2))};
-  deliver(shard_, primary, Pages{1, Purpose::kFill, Epoch{3}, kSecond, kRun, {newer}}, now_, filled(2));
-  deliver(shard_, primary, Pages{2, Purpose::kFill, Epoch{2}, kSecond, {kRun.end, kRun.end + 1}}, now_);
-  EXPECT_EQ(own().records.size(), 0);
-  pass(1ms);
-  std::vector<std::pair<uint64_t, Receipt>> receipts;
-  for (const auto& [receipt, none] : network_.take<PagesReceived>(primary))
-    receipts.emplace_back(receipt.transfer, receipt.receipt);
-  EXPECT_EQ(receipts, (decltype(receipts){{1, Receipt::kStored}, {2, Receipt::kWrongEpoch}}));
-  EXPECT_LE(own().records.size(), 512);
-  EXPECT_TRUE(own().records.find_from(kPage, ClientId{1}, kWrites));
-}
-
 TEST_F(Return, AChunkOfVersionsIsMatchedOverSeveralTurnsAndAnsweredOnce) {
   constexpr Range kLong{kRun.first, kRun.first + 4096};
   Versions chunk{1, Epoch{3}, kLong};
@@ -395,38 +369,6 @@ TEST_F(Swap, ItWaitsForUnfinishedWritesCopiesNoPageAndKeepsTheOldPrimarysCopy) {
   change(kRun, pair(kSecond, kSelf, 2));
   EXPECT_EQ(shard_.stats().counters.pages_sent, 0);
   EXPECT_EQ(shard_.stats().pages_held, 1);
-}
-
-TEST_F(Swap, ItDoesNotWaitBehindAnOlderMoveThatCopies) {
-  constexpr Range kCopied{kRun.first, kRun.first + 4};
-  constexpr Range kSwapped{kCopied.end, kCopied.end + 2};
-  start(pair(kSelf, kSecond, 1));
-  const LinkId client = connect_client(1);
-  for (PageKey key = kCopied.first; key < kSwapped.end; ++key) {
-    Access message = access(Operation::write, 1);
-    message.key = key;
-    message.sequence = 1 + key - kCopied.first;
-    message.checksum = page_checksum(key, filled(1));
-    tell(client, message, filled(1));
-  }
-  confirm_writes(kSecond);
-
-  Placement swap = swapping(kSelf, kSecond);
-  swap.slice = 2;
-  Placement copy = swap;
-  copy.target = kThird;
-  copy.since = Epoch{3};
-  View view{.self = kSelf, .position = {1, 1}, .horizon = copy.since, .newest = kThird};
-  view.runs = {{kCopied, copy}, {kSwapped, swap}};
-  view.newest_client = kNewestClient;
-  Settings settings = kStageSettings;
-  settings.move_slice_pages = swap.slice;
-  view.settings = pool_values(settings);
-  tell(directory(), view);
-  pass(Settings{}.revoke_deadline);
-  pass(50ms);  // The older one began first, and is waited for this long.
-  confirm_pages(kSecond);
-  EXPECT_EQ(network_.take_one<Publish>(directory()).range, kSwapped);
 }
 
 TEST_F(Swap, ASourceThatMissesItAndIsPromotedAgainWaitsOutItsGrant) {

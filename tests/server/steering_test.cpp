@@ -150,16 +150,6 @@ TEST_F(Steer, JitterOnTheWayUpDoesNotOverruleTheTrial) {
   EXPECT_NEAR(share(), 0.65, 0.05);
 }
 
-TEST_F(Steer, NorDoesALongSpellThatOutlastsTheCuts) {
-  measure_then_rest();
-  copy_for(2 * kRound);
-  noisy_ = true;
-  copy_for(100ms);
-  noisy_ = false;
-  copy_for(200ms);
-  EXPECT_NEAR(share(), 0.65, 0.05);
-}
-
 TEST_F(Steer, ThePaceIsBackSoonAfterLongNoise) {
   measure_then_rest();
   copy_for(1s);

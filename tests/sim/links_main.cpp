@@ -7,24 +7,20 @@ namespace {
 
 constexpr std::string_view kHeading =
     "All figures are simulated, with the data scaled down. docs/internals/testing.md explains them.\n"
-    "                                             queue   RTT |   ms until done:      % of   most   most  "
-    "longest queue, "
+    "                                             queue   RTT |         % of   most   most  longest queue, "
     "us "
     "            p99, us        expired\n"
-    "seed chore            accesses   pool Mbit/s   KiB    us |   half    90%    all  link asking frozen "
-    "before     in    "
+    "seed chore            accesses   pool Mbit/s   KiB    us |     ms  link asking frozen before     in    "
     "out "
     "drops before  usual overall credits\n";
 
 Tally run_story(const Story& story, uint64_t seed) {
   const Findings found = study(story, seed);
-  fmt::print(
-      "{:>4} {} | {:>6} {:>6} {:>6} {:>5.1f} {:>6} {:>6} {:>6} {:>6} {:>6} {:>5} {:>6} {:>6} {:>7} {:>7}\n",
-      seed, story.describe(), found.half_done / 1ms, found.most_done / 1ms, found.length / 1ms,
-      100 * found.rate, found.senders, found.frozen,
-      std::max(found.queues_before.in, found.queues_before.out) / 1us, found.queues.in / 1us,
-      found.queues.out / 1us, found.queues.drops, found.p99_before.overall / 1us, found.p99.usual / 1us,
-      found.p99.overall / 1us, found.expired_credits);
+  fmt::print("{:>4} {} | {:>6} {:>5.1f} {:>6} {:>6} {:>6} {:>6} {:>6} {:>5} {:>6} {:>6} {:>7} {:>7}\n", seed,
+             story.describe(), found.length / 1ms, 100 * found.rate, found.senders, found.frozen,
+             std::max(found.queues_before.in, found.queues_before.out) / 1us, found.queues.in / 1us,
+             found.queues.out / 1us, found.queues.drops, found.p99_before.overall / 1us,
+             found.p99.usual / 1us, found.p99.overall / 1us, found.expired_credits);
   std::fflush(stdout);
   const std::string broken = broken_promises(story, found);
   POOL_CHECK(broken.empty(), "{}", broken);

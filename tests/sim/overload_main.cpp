@@ -26,7 +26,7 @@ Tally run_story(const Story& story, uint64_t seed) {
 
 int run(int argc, char** argv) {
   CLI::App app("Offers a simulated pool more than it can serve, and checks that it stays useful.");
-  Batch batch{.seeds = 17, .most_failures = 1000};
+  Batch batch{.seeds = 15, .most_failures = 1000};
   uint32_t servers = 8;
   declare(app, batch);
   app.add_option("--servers", servers, "How many servers")->check(CLI::Range(3, 128))->capture_default_str();

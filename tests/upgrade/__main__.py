@@ -25,7 +25,6 @@ SCENARIOS = {
     "through_faults": (rolling.through_faults, base_commit()),
     "with_its_memory": (rolling.with_its_memory, base_commit()),
     "cancel_a_stop": (commands.cancel_a_stop_with_losses, base_commit()),
-    "stop_beside_0_6_0": (commands.stop_beside_old_programs, RELEASE_0_6_0),
     "shared_table": (tables.handed_to_todays_library, RELEASE_0_5_0),
     "parked_by_0_6_0": (stopped.parked_files_open, RELEASE_0_6_0),
     "memory_of_0_6_0": (stopped.memory_files_open, RELEASE_0_6_0),

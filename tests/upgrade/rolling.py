@@ -106,7 +106,7 @@ def with_its_memory(trial: Trial, new: Path) -> None:
     pool, installed = start_from_a_link(trial, Shape())
     pool.command("settings", "--set", "require_zones=false")  # As in a pool that 0.5.0 made.
     old_programs = trial.usual_load("--rate", 200)
-    settings = pool.command("settings")["settings"] | {"require_zones": True}
+    settings = pool.command("settings")["settings"]
     installed.unlink()
     installed.symlink_to(new / "pagepool")
     use(trial, new)
@@ -121,8 +121,7 @@ def with_its_memory(trial: Trial, new: Path) -> None:
     require(pool.attempt("upgrade") is None, "the level was raised above that of etcd's members")
     change_etcd_members(trial, new)
     raise_level(trial)
-    require(pool.command("settings")["settings"].items() >= settings.items(),
-            "zones are not required, or another setting has changed")
+    require(pool.command("settings")["settings"].items() >= settings.items(), "a setting has changed")
     trial.finish()
 
 

@@ -55,8 +55,6 @@ def start_all_from(trial: Trial, new: Path) -> None:
     use(trial, new)
     for name in [*ETCD, *DIRECTORIES, *trial.pool.servers]:
         start_from(trial.pool[name], new)
-    if trial.pool.status()["stop"]:
-        trial.pool.command("stop", "--resume")
     trial.pool.await_health()
 
 
@@ -68,10 +66,9 @@ def require_whole(trial: Trial, new: Path, saved: bytes) -> None:
     require(bytes_of(pool, REGION) == saved, "the region's bytes differ")
     require_restored(pool, saved)
     count(trial, 2)
-    require(pool.command("settings")["settings"]["require_zones"] == knew_of_zones,
-            "the new programs have changed whether the pool requires zones")
     raise_level(trial)
-    require(pool.command("settings")["settings"]["require_zones"], "the upgraded pool requires no zones")
+    require(pool.command("settings")["settings"]["require_zones"] == knew_of_zones,
+            "the upgrade has changed whether the pool requires zones")
     count(trial, 3)
     trial.usual_load()
     trial.finish()

@@ -5,7 +5,7 @@ import signal
 import time
 from collections.abc import Callable
 
-from harness import load, machine, outage, processes, program, rack, tcp
+from harness import load, machine, outage, processes, program, rack
 from harness.machine import PAGE_BYTES
 from harness.pool import Pool, back_and_forth
 from harness.program import Figures
@@ -21,7 +21,6 @@ LOAD = {"hosts": CLIENTS, "rate": RATE}
 
 HEADLINES = (
     "kill_gap_ms",
-    "kill_tcp_timeouts",
     "silent_gap_ms",
     "cut_gap_ms",
     "repair_mb_s",
@@ -62,11 +61,8 @@ def repair_mb_s(pool: Pool, seconds: float) -> float:
 
 
 def kill(pool: Pool) -> Figures:
-    survivors = [pool.pid(name) for name in pool.names("s") if name != "s0"]
-    losses = tcp.losses(survivors)
     result, fault, repaired = kill_server(pool, LOAD)
     return {
-        **{f"kill_tcp_{name}": count - losses[name] for name, count in tcp.losses(survivors).items()},
         **outage.figures("kill", result, fault),
         "kill_p99_us_before": result.window("all", fault - 2, fault - 0.1).quantile_us(0.99),
         "kill_p99_us": result.window("all", fault, repaired).quantile_us(0.99),

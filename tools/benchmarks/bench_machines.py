@@ -98,14 +98,14 @@ def cpu(here: Station, given: Namespace) -> None:
 
 
 def watch(here: Station, given: Namespace) -> None:
-    """Sample this machine's time, its packets at --interface and its server at --port, until `stop`."""
+    """Sample this machine's time, and the counters of its server at --port, until the next `stop`."""
     name = str(os.getpid())
     (here.folder / f"watch.{name}.pid").write_text(name)
     port = given.port + METRICS_OFFSET if given.port else None
     while True:
         samples, end = [], time.time() + WATCH_BLOCK_S
         while time.time() < end:
-            samples.append(timeline.sample(port, given.interface))
+            samples.append(timeline.sample(port))
             time.sleep(given.every)
         here.record("watch", samples=samples)
 
@@ -183,18 +183,18 @@ def run_behind_agents(here: Station, given: Namespace, options: load.Options) ->
 
 
 def fill(here: Station, given: Namespace) -> None:
-    """At the clock's next multiple of --every seconds, write the pages that `guests` will use.
-    It is patient, since a page that it left out would later count as a wrong answer."""
+    """At the clock's next multiple of --every seconds, write the pages that `guests` will use."""
     moment = await_multiple(given.every)
-    run_behind_agents(here, given, {"fill": False, "fill_only": True, "hosts": 1, "patience": "5min"})
+    run_behind_agents(here, given, {"fill": False, "fill_only": True, "hosts": 1})
     here.record("fill", label=moment, began=moment, ended=time.time(), **load.totals)
 
 
 def guests(here: Station, given: Namespace) -> None:
-    """Behind each agent, each generator makes --rate Zipf accesses a second. With 0 it is a closed loop."""
+    """Behind each agent, each generator makes --rate accesses a second. With 0 it is a closed loop."""
     options: load.Options = {
         "fill": False, "filled": True, "hosts": given.guests, "rate": given.rate or False,
-        "distribution": "zipf", "duration": f"{given.seconds}s"}
+        "distribution": "hotspot", "hot_accesses": crowd.HOT_ACCESSES, "hot_pages": 1 / given.pages,
+        "duration": f"{given.seconds}s"}
     record_load(here, "load", given.label, run_behind_agents(here, given, options))
 
 
@@ -212,7 +212,6 @@ def peak(here: Station, given: Namespace) -> None:
         pace = {"rate": given.rate} if given.rate and reads else {"depth": given.depth}
         options: load.Options = {"hosts": 1, "threads": 1, "pin": False, "reads": reads, **pace,
                                  "seed": given.index, "slice": "1s", "duration": f"{given.seconds}s"}
-        await_multiple(given.every)
         with load.launched(target, options) as running:
             result = running.finish()
     record_load(here, "peak", f"{given.store} of {len(hosts)} at {given.rate or given.depth}", [result])
@@ -337,7 +336,7 @@ STEPS: dict[Callable[[Station, Namespace], None], dict[str, Any]] = {
     servers: {"address": str, "listen": "0.0.0.0", "port": 7000, "count": 1, "memory": "4GiB"},
     agents: {"count": 1},
     cpu: {"label": str, "seconds": 5},
-    watch: {"interface": str, "port": 0, "every": 0.5},
+    watch: {"port": 0, "every": 0.5},
     sink: {"listen": "0.0.0.0", "seconds": 30},
     stream: {"to": str, "label": str, "every": 5, "seconds": 3},
     job: {"region": str, "every": 10},
@@ -346,7 +345,7 @@ STEPS: dict[Callable[[Station, Namespace], None], dict[str, Any]] = {
     fault: {"what": str, "options": "", "seconds": 120},
     floor: {"servers": str, "index": int, "listen": "0.0.0.0", "seconds": 30},
     peak: {"servers": str, "index": int, "store": "pool", "region": "peak", "depth": 256, "rate": 0.0,
-           "seconds": 8, "every": 5},
+           "seconds": 8},
     stop: {},
     report: {},
 }

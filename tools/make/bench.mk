@@ -13,12 +13,12 @@ bench-program: configure packages-faults
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool start-ranks one_clock
 
 .PHONY: bench-gap bench-alike bench-throttled bench-ports
-bench-drain bench-reads bench-failover bench-gap bench-soak bench-scale bench-restart bench-alike bench-throttled: bench-%: bench-program
+bench-drain bench-reads bench-failover bench-gap bench-soak bench-scale bench-restart bench-alike bench-throttled bench-ports: bench-%: bench-program
 	$(BENCH) tools/benchmarks/bench_$*.py $(BENCH_FLAGS)
 
-bench-tarnby bench-ports: bench-%: bench-program
+bench-tarnby: bench-program
 	cmake --build $(BUILD) -j $(JOBS) --target peers
-	$(BENCH) tools/benchmarks/bench_$*.py $(BENCH_FLAGS)
+	$(BENCH) tools/benchmarks/bench_tarnby.py $(BENCH_FLAGS)
 
 $(VALKEY)/bin/valkey-server:
 	micromamba create -y -q -p $(abspath $(VALKEY)) -c conda-forge 'valkey-server=9'

@@ -321,9 +321,6 @@ class _ClientOfCopy(Client):
         if not self._connected:
             self._connected.append(self._connect())
             del self._connected[1:]  # Another thread was quicker.
-            assert self._descent
-            self._descent = self._descent._replace(
-                ancestry=self._connected[0][0].ancestry())
         return self._connected[0][0]
 
     def _opened(self, region: _native.Region) -> _native.Region:

@@ -26,7 +26,7 @@ class Region:
 
 
 #: The id of a handle's first client, and that one's job and attempt.
-Ancestry = tuple[int, str, int, list[int]]
+Ancestry = tuple[int, str, int]
 
 
 class CheckpointOptions:

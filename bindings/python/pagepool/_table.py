@@ -199,9 +199,7 @@ class HashTable:
     @property
     def _table(self) -> _native.HashTable:
         if "_open" not in vars(self):
-            opened = vars(self).setdefault("_open", self._open_copy())
-            if opened is not None:
-                self._ancestry = opened.ancestry()
+            vars(self).setdefault("_open", self._open_copy())
         table = self._open
         if table is None:
             raise Invalid("the table is closed")

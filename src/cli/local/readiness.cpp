@@ -13,8 +13,6 @@
 namespace pagepool {
 namespace {
 
-using nlohmann::json;
-
 std::string last_words(const std::filesystem::path& log_file) {
   std::ifstream log(log_file);
   std::string last = "nothing";
@@ -25,12 +23,12 @@ std::string last_words(const std::filesystem::path& log_file) {
 }
 
 /// Empty while no directory leads.
-json reply_to(AdminClient& admin, const char* command, Duration patience) {
+nlohmann::json list_from(AdminClient& admin, const char* command, const char* field, Duration patience) {
   try {
-    return admin.call({{"command", command}}, patience);
+    return admin.call({{"command", command}}, patience).at(field);
   } catch (const Error& error) {
     if (error.status() != Status::unavailable) throw;
-    return json::object();
+    return nlohmann::json::array();
   }
 }
 
@@ -38,28 +36,27 @@ json reply_to(AdminClient& admin, const char* command, Duration patience) {
 std::string why_unready(const PoolFolder& folder, const LocalProcess& process, AdminClient& admin) {
   std::string why = last_words(folder.log_file(process));
   if (process.command != "server") return why;
-  const json events = reply_to(admin, "events", 2s).value("events", json::array());
-  const auto latest = std::find_if(events.rbegin(), events.rend(), [&](const json& event) {
+  const nlohmann::json events = list_from(admin, "events", "events", 2s);
+  const auto latest = std::find_if(events.rbegin(), events.rend(), [&](const nlohmann::json& event) {
     return event.value("text", "").starts_with(process.name + ' ');
   });
   return latest != events.rend() && latest->at("kind") == "server_waits" ? latest->value("text", "") : why;
 }
 
-bool has_joined(const json& servers, const LocalProcess& process) {
-  return std::ranges::any_of(servers, [&](const json& server) {
+bool has_joined(const nlohmann::json& servers, const LocalProcess& process) {
+  return std::ranges::any_of(servers, [&](const nlohmann::json& server) {
     return server.at("name") == process.name && server.at("in_touch") == true &&
            server.at("state") != "joining" && server.at("state") != "down";
   });
 }
 
 const LocalProcess* first_unready(std::span<const LocalProcess> processes, AdminClient& admin) {
-  std::optional<json> status;
+  std::optional<nlohmann::json> servers;
   for (const LocalProcess& process : processes) {
     if (!is_listening(parse_address(process.address))) return &process;
     if (process.command != "server") continue;
-    if (!status) status = reply_to(admin, "status", 100ms);
-    const bool stays_stopped = !status->value("stop", json()).is_null() && !status->value("resuming", true);
-    if (!stays_stopped && !has_joined(status->value("servers", json::array()), process)) return &process;
+    if (!servers) servers = list_from(admin, "status", "servers", 100ms);
+    if (!has_joined(*servers, process)) return &process;
   }
   return nullptr;
 }
@@ -68,14 +65,9 @@ const LocalProcess* first_unready(std::span<const LocalProcess> processes, Admin
 
 void start_and_wait(const PoolFolder& folder, std::span<const LocalProcess> processes, Duration timeout,
                     const StopSignals& signals) {
-  for (const LocalProcess& process : processes) folder.start(process);
-  await_ready(folder, processes, timeout, signals);
-}
-
-void await_ready(const PoolFolder& folder, std::span<const LocalProcess> processes, Duration timeout,
-                 const StopSignals& signals) {
-  if (timeout == Duration::zero()) return;
   AdminClient admin(load_config(folder.config_file()));
+  for (const LocalProcess& process : processes) folder.start(process);
+  if (timeout == Duration::zero()) return;
   const Instant deadline = clock_now() + timeout;
   do {
     const LocalProcess* unready = first_unready(processes, admin);

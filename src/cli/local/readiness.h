@@ -5,14 +5,10 @@
 
 namespace pagepool {
 
-/// Starts `processes`, and returns when each listens and the directory says that each server is up, or
-/// that the pool stays stopped.
+/// Starts `processes`, and returns when each listens and the directory says that each server is up.
 /// Throws if one of them exits, `timeout` passes or a signal comes. The error ends with that process's last
 /// words. A `timeout` of zero waits for nothing.
 void start_and_wait(const PoolFolder& folder, std::span<const LocalProcess> processes, Duration timeout,
                     const StopSignals& signals);
-/// The same for processes that have been started.
-void await_ready(const PoolFolder& folder, std::span<const LocalProcess> processes, Duration timeout,
-                 const StopSignals& signals);
 
 }  // namespace pagepool

@@ -1,13 +1,12 @@
 // `up` and `down`: a whole pool on this machine.
 #include <fmt/core.h>
 
-#include "cli/admin_client.h"
 #include "cli/commands.h"
 #include "cli/local/own_folder.h"
 #include "cli/local/ports.h"
 #include "cli/local/process.h"
 #include "cli/local/readiness.h"
-#include "cli/memory_folder.h"
+#include "cli/parking.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/require.h"
 #include "runtime/settings_table.h"
@@ -200,6 +199,14 @@ void report(const Invocation& call, const PoolFolder& folder, std::span<const Lo
               fmt::format("{}To use the pool, set PAGEPOOL_CONFIG={}", text, folder.config_file().string()));
 }
 
+/// A killed server's memory says that its machine has yet to be switched off, which would hold the stop.
+void pass_for_switched_on(const PoolFolder& folder, const LocalProcess& server) {
+  const std::string name = folder_name_of(load_config(folder.config_file()).credentials.pool,
+                                          {.server = server.name, .address = parse_address(server.address)});
+  MemoryFolder memory(memory_dir_of(server), name, 0);
+  Parking(folder.path(), name, memory).count_as_unparked();
+}
+
 /// False unless `pagepool stop` has parked the pool, and its servers have ended since.
 bool start_parked_pool(const Invocation& call, const PoolFolder& folder, Duration timeout,
                        const StopSignals& signals) {
@@ -208,12 +215,10 @@ bool start_parked_pool(const Invocation& call, const PoolFolder& folder, Duratio
   std::erase_if(processes,
                 [&](const LocalProcess& process) { return running_process(folder.pid_file(process)); });
   if (std::ranges::count(processes, "server", &LocalProcess::command) == 0) return false;
+  for (const LocalProcess& process : processes) {
+    if (process.command == "server") pass_for_switched_on(folder, process);
+  }
   start_and_wait(folder, processes, timeout, signals);
-  AdminClient admin(load_config(folder.config_file()));
-  // A directory of release 0.6.0 goes on by itself, and knows no such order.
-  if (admin.status(std::max(timeout, AdminClient::kPatience)).contains("resuming"))
-    admin.call({{"command", "stop"}, {"resume", true}});
-  await_ready(folder, processes, timeout, signals);
   report(call, folder, processes);
   return true;
 }

@@ -39,25 +39,25 @@ TextRow sickness_lines(const json& servers) {
                       printable(server.at("name")), printable(sickness.at("explanation")),
                       count(sickness, "probation_left_s")));
     } else if (server.value("throttled", false)) {
-      lines.push_back(fmt::format(
-          "THROTTLED: {} has lately had too little CPU time or a slow port, so it gets less work.",
-          printable(server.at("name"))));
+      lines.push_back(
+          fmt::format("THROTTLED: {} has lately been short of CPU time, so it serves only as a backup.",
+                      printable(server.at("name"))));
     }
   }
   return lines;
 }
 
-TextRow stop_lines(const json& stop, bool resumes) {
-  TextRow lines{"STOPPED: after the power cut, run 'pagepool stop --resume'."};
-  if (resumes || stop.contains("parking")) {
-    lines[0] =
-        fmt::format("{}: keep the power on. Run 'pagepool declare-dead' for a server that is gone for good.",
-                    resumes ? "RESUMING" : "STOPPING");
-  }
+TextRow stop_lines(const json& stop) {
+  TextRow lines{
+      stop.contains("parking")
+          ? "STOPPING: keep the power on. Run 'pagepool declare-dead' for a server that is gone for good."
+          : "STOPPED: the pool goes on when all servers have been off together and have started again, or "
+            "after "
+            "'pagepool stop --cancel'."};
   for (const auto& [step, text] :
        {std::pair("parking", "Still parking"), std::pair("parked", "Parked"),
         std::pair("unparked", "Started again"), std::pair("emptied", "Started again WITHOUT their memory"),
-        std::pair("damaged", "Their memory is DAMAGED"), std::pair("silent", "Still awaited")}) {
+        std::pair("damaged", "Their memory is DAMAGED"), std::pair("silent", "Not heard from since then")}) {
     if (stop.contains(step)) lines.push_back(fmt::format("{}: {}.", text, names_in(stop.at(step))));
   }
   return lines;
@@ -258,8 +258,7 @@ std::string format_rate(double rate) {
 std::string describe_status(const json& status) {
   // No server reports then, so the table would show each as down and empty.
   if (const json stop = status.value("stop", json()); !stop.is_null())
-    return fmt::format("{}\n{}", fmt::join(stop_lines(stop, status.value("resuming", false)), "\n"),
-                       totals_of(status));
+    return fmt::format("{}\n{}", fmt::join(stop_lines(stop), "\n"), totals_of(status));
   const json& p99 = status.at("p99");
   const bool recent = !p99.empty() && p99.back().at("age_s") < 5;
   TextRow closing = movement_lines(status);

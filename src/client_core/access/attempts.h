@@ -21,12 +21,11 @@ class Attempts {
 
   explicit Attempts(const Parts& parts) : parts_(parts) {}
 
-  /// One that `follows` another on that link does not wait for its servers' windows.
-  void attempt(Slot slot, Instant now, LinkId follows = kNoLink);
+  void attempt(Slot slot, Instant now);
 
  private:
   void search(Slot slot, const Location& rumour, Instant now);
-  void send(Slot slot, const Way& way, Epoch epoch, Instant now);
+  void send(Slot slot, ShardLink& link, const Location& location, Instant now);
 
   Parts parts_;
 };

@@ -44,28 +44,26 @@ void Waits::pause(Slot slot, Instant now) { pause_for(slot, flights_[slot].backo
 
 void Waits::pause_after_refusal(Slot slot, Instant now) {
   Flight& flight = flights_[slot];
-  const Duration spent = now - flight.attempt.room.sent();
+  const Duration spent = now - flight.attempt.ticket.sent;
   pause_for(slot, flight.backoff.take_growing_pause(spent, flight.deadline - now), now);
 }
 
 void Waits::await_change(Slot slot, Instant now) { pause_for(slot, kLongestWaitForChange, now); }
 
 // In line and with no timer, because a batch may be far larger than what its links can hold.
-void Waits::wait_for_room(Slot slot, LinkId line, Instant now) {
+void Waits::wait_for_room(Slot slot, ShardId shard, Instant now) {
   Flight& flight = flights_[slot];
   flight.state = Flight::State::kWaiting;
   flight.due = flight.deadline;
   if (slot >= places_.size()) places_.resize(slot + 1);
   if (flight.place == 0) flight.place = kept_.take(flight.key, now).value_or(flights_.next_tag(slot));
-  places_[slot] = {{line, flight.place, slot}, {}};
-  lines_.insert(places_[slot].first);
+  places_[slot] = {shard, flight.place, slot};
+  lines_.insert(places_[slot]);
 }
 
 // In line, or a program that makes a new call for each answer would always take the place first.
-bool Waits::wait_for_allowance(Slot slot, LinkId line, const Way& way, Instant now) {
-  wait_for_room(slot, line, now);
-  if (line != way.link.id)
-    trains_.add(places_[slot].second = {way.link.id, way.backup_shard(), flights_[slot].place, slot});
+bool Waits::wait_for_allowance(Slot slot, ShardId shard, Instant now) {
+  wait_for_room(slot, shard, now);
   if (flights_[slot].doubt) return true;  // Ending it early would not spare it the doubt.
   const Instant end = flights_[slot].backoff.hold(now, flights_[slot].deadline);
   if (now >= end) return false;
@@ -78,49 +76,30 @@ bool Waits::wait_for_allowance(Slot slot, LinkId line, const Way& way, Instant n
 bool Waits::wait_for_agent(Slot slot, Instant now) {
   const Flight& flight = flights_[slot];
   if (!flight.doubt && now >= flight.submitted + flight.span() / 2) return false;
-  const Duration length = std::min(flight.attempt.room.sent() - flight.submitted, kLongestWaitForAgent);
+  const Duration length = std::min(flight.attempt.ticket.sent - flight.submitted, kLongestWaitForAgent);
   flights_.set_due(slot, std::min(next_beat(now + length, Backoff::kUsualPause, 0), flight.deadline));
   return true;
 }
 
 void Waits::leave_line(Slot slot) {
-  const auto& [place, seat] = places_[slot];
-  lines_.erase(place);
-  if (seat.link != kNoLink) trains_.remove(seat);
+  lines_.erase(places_[slot]);
   flights_[slot].state = Flight::State::kPaused;
 }
 
-Instant Waits::moves_at(const Place& first, Instant now) const {
-  return routes_.moves_at(std::get<LinkId>(first), flights_[std::get<Slot>(first)].writes(), now);
-}
-
-void Waits::admit_from_lines(Instant now, absl::FunctionRef<void(Slot)> attempt) {
+bool Waits::admit_from_lines(Instant now, absl::FunctionRef<void(Slot)> attempt) {
   Slot attempts = 0;
-  for (auto first = lines_.cbegin(); first != lines_.cend() && attempts < kAttemptsInTurn;) {
-    const Place place = *first;
-    if (moves_at(place, now) > now) {
-      first = after_line(std::get<LinkId>(place));
+  for (auto first = lines_.begin(); first != lines_.end();) {
+    const auto [shard, place, slot] = *first;
+    const ShardLink* link = routes_.shards.find(shard);
+    if (link != nullptr && link->ready() && !routes_.may_send(*link, flights_[slot].writes(), now)) {
+      first = lines_.upper_bound({shard, UINT64_MAX, kNoSlot});
       continue;
     }
-    ++attempts;
-    attempt(std::get<Slot>(place));
-    first = lines_.upper_bound(place);
-  }
-}
-
-void Waits::admit_followers(const Way& way, Instant now, absl::FunctionRef<void(Slot)> attempt) {
-  trains_.fill(way.link.id, way.backup_shard(), [&](Slot slot) {
-    if (!routes_.may_send(way.link, flights_[slot].writes(), now)) return false;
+    if (++attempts > kAttemptsInTurn) return false;
     attempt(slot);
-    return true;
-  });
-}
-
-Instant Waits::next_look(Instant now) const {
-  Instant next = kNever;
-  for (auto first = lines_.begin(); first != lines_.end(); first = after_line(std::get<LinkId>(*first)))
-    next = std::min(next, moves_at(*first, now));
-  return next;
+    first = lines_.upper_bound({shard, place, slot});
+  }
+  return true;
 }
 
 }  // namespace pagepool

@@ -8,7 +8,6 @@
 
 #include "client_core/access/flights.h"
 #include "client_core/common/kept_places.h"
-#include "client_core/common/trains.h"
 #include "client_core/routing/routes.h"
 
 namespace pagepool {
@@ -16,7 +15,7 @@ namespace pagepool {
 /// A turn tries about this many accesses again, and leaves the rest until the links have been served.
 inline constexpr Slot kAttemptsInTurn = 4096;
 
-/// The ways in which an access waits for its next attempt: for a time, or in line for a link or a server.
+/// The ways in which an access waits for its next attempt: for a time, or in line for a link.
 class Waits {
  public:
   Waits(const Routes& routes, Flights& flights) : routes_(routes), flights_(flights) {}
@@ -25,9 +24,9 @@ class Waits {
   void pause_after_refusal(Slot slot, Instant now);
   /// After a refusal that stands. Whatever ends it is also a change of the routes.
   void await_change(Slot slot, Instant now);
-  void wait_for_room(Slot slot, LinkId line, Instant now);
+  void wait_for_room(Slot slot, ShardId shard, Instant now);
   // These two return false if the access has too little time left for that, and should end.
-  [[nodiscard]] bool wait_for_allowance(Slot slot, LinkId line, const Way& way, Instant now);
+  [[nodiscard]] bool wait_for_allowance(Slot slot, ShardId shard, Instant now);
   [[nodiscard]] bool wait_for_agent(Slot slot, Instant now);
 
   /// It has run out of time before its turn. The next call for its page is as old as it was.
@@ -47,17 +46,16 @@ class Waits {
   void stop_waiting(Slot slot) {
     if (flights_[slot].state == Flight::State::kWaiting) leave_line(slot);
   }
-  /// Calls `attempt` for those whose lines move. It leaves some for the next turn if they are very many.
-  void admit(Instant now, absl::FunctionRef<void(Slot)> attempt) {
-    if (!lines_.empty()) admit_from_lines(now, attempt);
+  /// Calls `attempt` for those in line whose links have room. False if it left some of them for the next
+  /// turn.
+  [[nodiscard]] bool admit(Instant now, absl::FunctionRef<void(Slot)> attempt) {
+    return lines_.empty() || admit_from_lines(now, attempt);
   }
-  /// One that waited has just gone this way. Calls `attempt` for those that are to share its packets.
-  void admit_followers(const Way& way, Instant now, absl::FunctionRef<void(Slot)> attempt);
-  [[nodiscard]] Instant next_look(Instant now) const;
+  [[nodiscard]] Instant next_look(Instant now) const { return lines_.empty() ? kNever : now + kLookForRoom; }
 
  private:
-  /// A line, an access's place, and its slot.
-  using Place = std::tuple<LinkId, uint64_t, Slot>;
+  /// A shard, an access's place, and its slot.
+  using Place = std::tuple<ShardId, uint64_t, Slot>;
   struct Unfinished {
     Backoff backoff;
     Status failure{};
@@ -66,17 +64,12 @@ class Waits {
   [[nodiscard]] bool inherit(Slot slot, Instant now);
   void pause_for(Slot slot, Duration length, Instant now);
   void leave_line(Slot slot);
-  [[nodiscard]] Instant moves_at(const Place& first, Instant now) const;
-  [[nodiscard]] absl::btree_set<Place>::const_iterator after_line(LinkId line) const {
-    return lines_.upper_bound({line, UINT64_MAX, kNoSlot});
-  }
-  void admit_from_lines(Instant now, absl::FunctionRef<void(Slot)> attempt);
+  [[nodiscard]] bool admit_from_lines(Instant now, absl::FunctionRef<void(Slot)> attempt);
 
   Routes routes_;
   Flights& flights_;
   absl::btree_set<Place> lines_;
-  Trains trains_;
-  std::vector<std::pair<Place, Trains::Seat>> places_;  ///< By slot, for those that are kWaiting.
+  std::vector<Place> places_;  ///< By slot, for those that are kWaiting.
   KeptPlaces<PageKey> kept_;
   /// By page, and whether they wrote: a page that takes no writes may still be read.
   KeptPlaces<std::pair<PageKey, bool>, Unfinished> backoffs_;

@@ -32,8 +32,6 @@ class ConnectionUser {
 
   /// For a Renew. Writes are numbered from 1.
   [[nodiscard]] virtual Confirmation confirmation() const { return {.floor = 1}; }
-  /// A Renew has just been sent, in whose packet there is room for more.
-  virtual void on_renewing(const ShardLink& /*link*/, Instant /*now*/) {}
   /// Adds the accesses since the last Presence, and how long they took.
   virtual void report_waits(Presence& /*presence*/, Instant /*now*/) {}
   /// Whether the directory may think that this client has a permit to read its cache.

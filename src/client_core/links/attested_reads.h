@@ -17,7 +17,8 @@ class AttestedReads {
   AttestedReads(Network& network, const Settings& settings, const ShardLinks& shards)
       : network_(network), settings_(settings), shards_(shards) {}
 
-  void send(const Way& way, Access& access, Bytes payload, Instant now);
+  /// Sends an access that is meant for the shard of `link`, for a page whose second copy is on `backup`.
+  void send(const ShardLink& link, ShardId backup, Access& access, Bytes payload, Instant now);
   void on_answer(uint64_t tag) {
     if (!reads_.empty()) reads_.erase(tag);
   }

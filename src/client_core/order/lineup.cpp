@@ -23,7 +23,6 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   order_.clear();
   failed_.clear();
   written_.clear();
-  labels_.clear();
   requests_ = requests;
   thread_ = std::this_thread::get_id();
   is_alone_ = is_alone;
@@ -34,8 +33,6 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
     const Request& request = requests[index];
     if (request.finished()) continue;
     states_[index] = is_rerun(request) ? State::kInDoubt : State::kUnstarted;
-    if (states_[index] == State::kInDoubt && request.status != Status::ambiguous)
-      labels_.push_back(Doubts::label_of(request));
     has_reads = has_reads || !is_write(request.operation);
     has_failures = has_failures || mark_in(request) != 0 || states_[index] == State::kInDoubt;
     ++unstarted_;
@@ -45,7 +42,6 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
       written_.push_back(key_of(requests[index]));
   }
   std::ranges::sort(written_);
-  std::ranges::sort(labels_);
   misplaced_ = has_failures ? misplaced_failures(requests, permits_) : std::vector<uint64_t>();
   if (has_failures) places_.resize(requests.size());
   if (!has_failures && unstarted_ == requests.size()) return;
@@ -53,22 +49,6 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   for (size_t index = 0; index < requests.size(); ++index) {
     if (states_[index] != State::kNotOurs) order_.push_back(index);
   }
-}
-
-void Lineup::count_reruns_in(std::span<const Request> rest) {
-  if (labels_.empty()) return;
-  // Telling a rerun reads all its bytes, so other pages' are passed over first.
-  std::vector<PageKey> doubted;
-  for (size_t index = 0; index < requests_.size(); ++index) {
-    if (states_[index] == State::kInDoubt) doubted.push_back(key_of(requests_[index]));
-  }
-  std::ranges::sort(doubted);
-  for (const Request& request : rest) {
-    if (request.in_doubt && request.status != Status::ambiguous &&
-        std::ranges::binary_search(doubted, key_of(request)) && is_rerun(request))
-      labels_.push_back(Doubts::label_of(request));
-  }
-  std::ranges::sort(labels_);
 }
 
 void Lineup::group(size_t places) {
@@ -157,8 +137,6 @@ void Lineup::skip_next() {
   ++next_;
   permits_.on_left(1);
 }
-
-bool Lineup::reruns(uint32_t label) const { return std::ranges::binary_search(labels_, label); }
 
 Status Lineup::on_turn(const Request& request) {
   State& state = states_[index_of(request)];

@@ -36,8 +36,6 @@ class Lineup : private Gate {
   /// Takes the requests that are not finished. One that is `ambiguous` is only handed back. A write that
   /// `is_alone` may go as one with another call's.
   void line_up(std::span<Request> requests, bool is_alone);
-  /// The program has passed these to submit() too, so a cut does not part writes that went as one.
-  void count_reruns_in(std::span<const Request> rest);
   /// Then lets new work start in the order that takes the fewest packets. Not for a batch that submit() has
   /// cut.
   void group(size_t places);
@@ -63,7 +61,6 @@ class Lineup : private Gate {
   /// Ends a request if it is still the call's, because the Context has failed. False if it was not.
   bool abandon(size_t index);
 
-  [[nodiscard]] bool reruns(uint32_t label) const override;
   [[nodiscard]] std::span<Request> requests() const { return requests_; }
   [[nodiscard]] uint64_t cookie() const { return std::bit_cast<uint64_t>(this); }
   [[nodiscard]] std::thread::id thread() const { return thread_; }
@@ -109,7 +106,6 @@ class Lineup : private Gate {
   size_t writes_ = 0;  ///< Under way.
   size_t doubts_ = 0;  ///< Whose outcomes can still be had.
   size_t next_ = 0;
-  std::vector<uint32_t> labels_;  ///< Of its writes in doubt, in order.
   std::vector<PageKey> written_;  ///< In order. Empty unless the call has reads too.
 };
 

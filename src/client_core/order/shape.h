@@ -1,22 +1,13 @@
 #pragma once
 
 #include "protocol/operations.h"
-#include "protocol/steps.h"
 
 namespace pagepool {
-
-/// A slot of key 0 whose count fell to 0 would look empty, and hide the keys behind it.
-[[nodiscard]] inline bool is_valid(const Request& request) {
-  if (!has_valid_fields(request)) return false;
-  if (request.operation != Operation::tally) return true;
-  const Bytes added(request.from, sizeof(Tally));
-  return word_at(added, 0) != 0 || static_cast<int64_t>(word_at(added, kWordSize)) >= 0;
-}
 
 /// Whether it is valid but for its timeout, which a program may mend without making it another request.
 [[nodiscard]] inline bool is_well_formed(Request request) {
   request.timeout = {};
-  return is_valid(request);
+  return has_valid_fields(request);
 }
 
 /// What a well-formed request does, and to which bytes of its page.

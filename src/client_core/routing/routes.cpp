@@ -48,15 +48,6 @@ void Routes::on_futile_redirection(PageKey key, bool named, Duration lasted, Ins
   if (!named || (lasted >= kTrustingTime && !awaits_failover(key))) locator.ask(key, now);
 }
 
-Instant Routes::moves_at(LinkId line, bool writes, Instant now) const {
-  if (const ServerLinks* server = shards.find_server(line)) {
-    if (server->window.is_open(now)) return now;
-    return server->window.is_silent(now) ? now + kLookForRoom : std::max(server->window.opens(), now);
-  }
-  const ShardLink* link = shards.find(line);
-  return link == nullptr || may_send(*link, writes, now) ? now : now + kLookForRoom;
-}
-
 bool Routes::has_room(const ShardLink& link, bool writes) const {
   return link.allowance.awaited() < link.kind().most_attempts &&
          (!writes || network.backlog(link.id) <= kMostBacklog);

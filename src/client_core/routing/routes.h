@@ -24,17 +24,6 @@ struct Routes {
   [[nodiscard]] bool may_send(const ShardLink& link, bool writes, Instant now) const {
     return !link.allowance.is_used_up(now) && has_room(link, writes);
   }
-  [[nodiscard]] Way way_of(ShardLink& link, ShardId backup) const { return {link, shards.find(backup)}; }
-  /// The line in which an attempt must wait, for a server's window or for its link. None if it may go.
-  [[nodiscard]] LinkId line_for(const Way& way, bool writes, Instant now) const {
-    for (const ServerLinks* server : way.servers()) {
-      if (server != nullptr && !server->window.is_open(now)) return server->line;
-    }
-    return may_send(way.link, writes, now) ? kNoLink : way.link.id;
-  }
-  /// `now` if the first in that line may leave it. Otherwise when to look again, unless an attempt ends
-  /// first.
-  [[nodiscard]] Instant moves_at(LinkId line, bool writes, Instant now) const;
   /// A shard has said that the page is not there, and its mapping is as it was. `named` if the shard also
   /// said where it is. That has been going on for `lasted`.
   void on_futile_redirection(PageKey key, bool named, Duration lasted, Instant now) const;

@@ -8,7 +8,6 @@
 #include <span>
 #include <vector>
 
-#include "client_core/outcomes.h"
 #include "protocol/ids.h"
 #include "protocol/steps.h"
 
@@ -28,8 +27,6 @@ struct Doubt {
   std::vector<Outcome> outcomes;  ///< Of its writes, once they are known.
   uint64_t kept = 0;              ///< When it was last left in doubt, as a count of such events.
   size_t told = 0;                ///< How many of its writes have been given theirs.
-  uint64_t lease = 0;             ///< The last under which a program has run them all, as a count of lapses.
-  size_t left_out = 0;            ///< Where the last search for one that a call lacks has ended.
 };
 
 /// Remembers the writes in doubt, and recognises them by their tickets when the program runs them again.
@@ -48,10 +45,6 @@ class Doubts {
   [[nodiscard]] static bool is_rerun(const Request& request) {
     return request.in_doubt && ((request.ticket ^ fingerprint_of(request)) & kFingerprintBits) == 0;
   }
-  /// Tells a write in doubt from the client's others.
-  [[nodiscard]] static uint32_t label_of(const Request& request) {
-    return static_cast<uint32_t>(request.ticket);
-  }
   /// Makes `request` no longer `resolvable`. If its doubt is remembered, a later rerun still resumes it.
   static void give_up(Request& request) { request.ticket &= ~Request::kResolvable; }
   /// The same for a write that has no ticket yet.
@@ -60,9 +53,8 @@ class Doubts {
   /// Remembers `writes`, which were sent as one under `sequence`, and gives each its ticket.
   void add(PageKey key, uint64_t sequence, std::span<Request* const> writes);
   /// Hands over the doubt of a rerun, so that it is not forgotten while it is sent again. Null if it has been
-  /// forgotten, or if it has landed and needs no sending. And after a lapse, unless `call` has all its
-  /// writes: the program may know by then that one which it leaves out has not landed.
-  [[nodiscard]] std::unique_ptr<Doubt> take(const Request& rerun, const Gate* call);
+  /// forgotten, or if it has landed and needs no sending.
+  [[nodiscard]] std::unique_ptr<Doubt> take(const Request& rerun);
   /// Takes one back, with its `outcomes` if those are now known.
   void keep(std::unique_ptr<Doubt> doubt);
   /// The outcome of a rerun, if another write of its doubt has found that out. Each is told once.
@@ -70,8 +62,6 @@ class Doubts {
   /// A new write to the page is about to be sent, after which no shard will tell an earlier one's outcome.
   void abandon(PageKey key);
   void abandon_all();
-  /// Comes after the writes that were under way have ended.
-  void on_lapsed() { ++lapses_; }
 
   /// Appends the numbers of the writes that may be sent again.
   void list_open(std::vector<uint64_t>& sequences) const;
@@ -81,13 +71,11 @@ class Doubts {
 
   [[nodiscard]] uint64_t name_in(const Request& request) const;
   [[nodiscard]] ByName::iterator find(const Request& rerun);
-  [[nodiscard]] bool has_all_of(const Gate* call, Doubt& doubt) const;
   std::unique_ptr<Doubt> remove(ByName::iterator entry);
 
   uint64_t nonce_;
   uint64_t next_name_ = 1;
   uint64_t kept_ = 0;
-  uint64_t lapses_ = 0;
   ByName by_name_;
   absl::btree_map<uint64_t, uint64_t> by_age_;   ///< Their names, by `kept`.
   absl::flat_hash_map<PageKey, uint64_t> open_;  ///< The names of those that are open. Never iterated.

@@ -40,10 +40,10 @@ uint64_t WriteOrder::number(Slot slot, Instant now) {
   return write.sequence;
 }
 
-bool WriteOrder::resume(Slot slot, const Request& request, const Gate* call) {
+bool WriteOrder::resume(Slot slot, const Request& request) {
   Write& write = writes_[slot];
   if (write.resumed) return true;
-  write.resumed = doubts_.take(request, call);
+  write.resumed = doubts_.take(request);
   if (!write.resumed) return false;
   write.sequence = write.resumed->sequence;
   numbers_.resume(write.sequence);

@@ -36,8 +36,8 @@ class WriteOrder {
   /// The number of a write at the front that is about to be sent. A new one abandons the page's doubt.
   [[nodiscard]] uint64_t number(Slot slot, Instant now);
 
-  /// Gives a rerun at the front the number that it had. False unless Doubts::take() gives it.
-  [[nodiscard]] bool resume(Slot slot, const Request& request, const Gate* call);
+  /// Gives a rerun at the front the number that it had. False if that is forgotten, or has its outcome.
+  [[nodiscard]] bool resume(Slot slot, const Request& request);
   /// Null unless the write has been resumed.
   [[nodiscard]] const Doubt* resumed(Slot slot) const { return writes_[slot].resumed.get(); }
   /// The requests that went under a rerun's number have these `outcomes`. Returns that of `request`, and
@@ -52,7 +52,6 @@ class WriteOrder {
 
   /// No write that is in doubt now will be sent again.
   void abandon_doubts() { doubts_.abandon_all(); }
-  void on_lapsed() { doubts_.on_lapsed(); }
 
   [[nodiscard]] Confirmation confirmation() const;
 

@@ -129,12 +129,11 @@ Json servers_that_report(const Term& term, bool Keeping::*trouble) {
   return names;
 }
 
-/// They joined before the pool required zones. Only from level 7 on is it sure that an operator has said no.
+/// They joined before the pool required zones.
 Json servers_without_zones(const Term& term) {
-  const bool needs_zones = term.settings.require_zones || term.format_level() < kLevel7;
   Json names = Json::array();
   for (const auto& [id, server] : term.table.servers()) {
-    if (needs_zones && !server.members.empty() && term.guests_without_zones.contains(id))
+    if (term.settings.require_zones && !server.members.empty() && term.guests_without_zones.contains(id))
       names.push_back(server.name());
   }
   return names;

@@ -1,7 +1,6 @@
 #include "directory/balancing/balancer.h"
 
 #include "directory/balancing/primaries.h"
-#include "directory/balancing/relief.h"
 #include "directory/planning/capacity.h"
 
 namespace pagepool::directory {
@@ -28,14 +27,12 @@ void Balancer::set_asked(bool asked) {
   if (std::exchange(order.now, asked) != asked) term_.record(order);
 }
 
-void Balancer::relieve() {
-  if (relief_.fires(term_.now(), term_.watch.tick(), round_.mover.endings() + round_.throttling.findings()))
-    relieve_throttled(round_);
-}
-
 void Balancer::run(bool draining) {
   if (std::exchange(shard_changes_, term_.shard_changes()) != term_.shard_changes())
     members_changed_ = term_.now();
+  // Accesses are waiting, so this goes on whatever the order says, and beside a drain.
+  if (relief_.fires(term_.now(), term_.watch.tick(), round_.mover.endings() + round_.throttling.findings()))
+    relieve_throttled(round_);
   const Duration period = working_ ? term_.watch.tick() : term_.settings.grace();
   if (!trigger_.fires(term_.now(), period, round_.mover.endings() + orders_)) return;
   round_.expire_holds();

@@ -17,8 +17,6 @@ class Balancer {
   /// Balances without the usual delay, even if rebalancing is off, until there is nothing left to do.
   void run_now();
   void pin(PageKey key) { round_.pin(key); }
-  /// Takes pages off throttled servers. Accesses are waiting, so it goes on whatever the order says.
-  void relieve();
   void run(bool draining);
 
   [[nodiscard]] bool is_active() const { return asked_ || working_; }

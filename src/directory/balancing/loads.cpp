@@ -38,9 +38,6 @@ void Loads::on_report(ShardId shard, const Report& report) {
   OfShard& load = shards_.at(shard);
   load.busy += kWeightOfSample * (seconds(report.busy) / seconds(report.sampled) - load.busy);
   load.carried += kWeightOfSample * (per_second(report.carried, report.sampled) - load.carried);
-  load.messages = per_second(report.messages, report.sampled);
-  load.bytes = per_second(report.carried, report.sampled);
-  load.queue = report.queue;
   blend(load.extents, report.extents, report.sampled);
   blend(load.hot_pages, report.hot_pages, report.sampled);
 }

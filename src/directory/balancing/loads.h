@@ -20,10 +20,6 @@ class Loads {
     double rate = 0;
     double busy = 0;     ///< The share of its time for which its thread has work.
     double carried = 0;  ///< Bytes a second.
-    // These three are of its last sample alone.
-    double messages = 0;  ///< That it receives in a second.
-    double bytes = 0;     ///< As `carried`.
-    Duration queue{};
     Rates extents;
     Rates hot_pages;
   };

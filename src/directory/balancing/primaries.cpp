@@ -62,7 +62,32 @@ bool take_primaries(Round& round, const ShardEntry& shard) {
   return found;
 }
 
+/// Starts one more swap with each partner that can take it. False if none could.
+bool give_primaries(Round& round, const ShardEntry& shard) {
+  bool found = false;
+  for (const Replica& primary : round.mover.replicas_on(shard, true)) {
+    const ShardEntry& mate = *primary.mate;
+    if (!round.mover.can_send(primary) || !MovePlanner::can_receive(mate) ||
+        !round.chooser.accepts(mate, 0) || round.throttling.is_throttled(*mate.server))
+      continue;
+    // In one slice, since each takes a beat.
+    round.mover.swap(primary, primary.range.size());
+    found = true;
+  }
+  return found;
+}
+
 }  // namespace
+
+void relieve_throttled(Round& round) {
+  for (const auto& [id, server] : round.term.table.servers()) {
+    if (server.usage.primaries == 0 || !round.throttling.is_throttled(server)) continue;
+    for (const ShardEntry* shard : server.members) {
+      while (give_primaries(round, *shard)) {
+      }
+    }
+  }
+}
 
 bool even_out_primaries(Round& round) {
   bool found = false;

@@ -8,4 +8,7 @@ namespace pagepool::directory {
 /// does so by swaps, which copy no page. True if it has found more to do, now or later.
 [[nodiscard]] bool even_out_primaries(Round& round);
 
+/// Has throttled servers swap their primaries with their backups, as fast as they can.
+void relieve_throttled(Round& round);
+
 }  // namespace pagepool::directory

@@ -22,8 +22,7 @@ Need need_of(const Replica& replica) {
 
 bool Round::begin() {
   servers_ = chooser.takers();
-  std::erase_if(servers_,
-                [&](const ServerEntry* server) { return throttling.limit_of(*server).has_value(); });
+  std::erase_if(servers_, [&](const ServerEntry* server) { return throttling.is_throttled(*server); });
   absl::erase_if(uncounted_, [&](const auto& listed) {
     const ShardEntry* shard = term.table.member(listed.first);
     return shard == nullptr || is_counted(*shard);

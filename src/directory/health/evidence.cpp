@@ -202,6 +202,7 @@ void History::observe(const Reports& reports) {
   observe_servers(reports);
   observe_links(reports);
   spare_stragglers(reports);
+  if (slowness.get() > reports.settings.grace()) wariness.remind(now);
 }
 
 void History::spare_stragglers(const Reports& reports) {
@@ -234,7 +235,8 @@ void History::observe_servers(const Reports& reports) {
   std::vector<std::pair<ServerId, Duration>> silent;
   for (const auto& [id, server] : table.servers()) {
     ServerHistory& history = servers[id];
-    if (history.process != server.record.process) history = {.process = server.record.process, .heard = now};
+    if (history.process != server.record.process)
+      history = {.process = server.record.process, .heard = now, .known_to_clients = server.usage.copies > 0};
     Instant heard = history.heard;
     for (const ShardEntry* shard : server.members) {
       // The pauses of a server that keeps joining in vain say nothing of the pool.
@@ -244,6 +246,7 @@ void History::observe_servers(const Reports& reports) {
     slowness.add(now, heard - std::exchange(history.heard, heard) - settings.heartbeat);
     history.missed_alone_since =
         reports.is_missed_alone(server) ? std::min(history.missed_alone_since, now) : kNever;
+    observe_recovery(watch, server);
 
     // Servers that stop together were last heard up to a heartbeat apart.
     const Duration silence = longest_silence(watch, server);
@@ -258,6 +261,15 @@ void History::observe_servers(const Reports& reports) {
     servers.at(id).spared_until = now + std::min(silence, watch.long_silence() - silence);
     links_settled_by = std::max(links_settled_by, settled_after(reports, silence));
   }
+}
+
+void History::observe_recovery(const Watch& watch, const ServerEntry& server) {
+  ServerHistory& history = servers.at(server.record.id);
+  const auto has_hung_up = [&](const ShardEntry* shard) { return watch.contact(shard->id()).has_hung_up(); };
+  const bool is_gone = !server.members.empty() && std::ranges::all_of(server.members, has_hung_up);
+  history.hung_up_since = is_gone ? std::min(history.hung_up_since, watch.now()) : kNever;
+  if (history.found_at_fault == kNever || !server.is_complete() || server.is_sick()) return;
+  wariness.on_mistake(server.record.id, std::exchange(history.found_at_fault, kNever), watch.now());
 }
 
 void History::observe_links(const Reports& reports) {

@@ -6,6 +6,7 @@
 #include <bitset>
 
 #include "directory/health/slowness.h"
+#include "directory/health/wariness.h"
 #include "directory/term/watch.h"
 
 namespace pagepool::directory {
@@ -71,18 +72,22 @@ struct ServerHistory {
   Instant spared_until = Instant::min();  ///< It fell silent together with another server.
   Instant missed_alone_since = kNever;
   Instant blamed_until = Instant::min();  ///< It has been evicted for a cut.
+  Instant found_at_fault = kNever;        ///< It was evicted or found sick then, and has yet to be well.
+  Instant hung_up_since = kNever;         ///< With all its shards.
+  Instant failing_since = kNever;         ///< In enough health rounds to be sick.
 
-  uint64_t age = 0;  ///< In health rounds, as are the next three.
+  uint64_t age = 0;  ///< In health rounds, as are the next two.
   uint64_t well_for = 0;
-  uint64_t stuck_for = 0;         ///< Sick in a whole pool, with no page leaving it.
   std::vector<uint64_t> returns;  ///< Its age at each recent return from an eviction.
   ShardId newest_shard{};
-  uint64_t roles = 0;                      ///< Its copies and its primaries, at the last health round.
   std::array<Duration, kRounds> stalls{};  ///< The latest first, as is the next.
   std::bitset<kRounds> failed;
   SickReason reason{};  ///< Of the latest.
   /// Like `failed`: it could not keep up with a load that is usual in the pool.
   std::bitset<kRounds> starved;
+  /// It had copies when it fell sick, and has not been evicted since. Even if they have been moved, clients
+  /// go on sending it accesses until it answers one in time or is evicted.
+  bool known_to_clients = false;
 };
 
 /// A time in which the leader hears fewer than half of the servers. Its clients tell whose fault that is.
@@ -122,7 +127,7 @@ class Stragglers {
 
 /// None of it is committed, so a new leader starts afresh.
 struct History {
-  /// Of bad links and silences.
+  /// Of bad links, silences and mistakes.
   static constexpr Duration kMemory = 60s;
 
   /// Takes in the present moment. Afterwards every server of the table has an entry.
@@ -138,6 +143,7 @@ struct History {
   absl::btree_map<ServerId, ServerHistory> servers;
   absl::btree_map<ServerPair, Instant> bad_links;  ///< When one last suspected the other.
   Slowness slowness{kMemory};                      ///< Of the whole pool.
+  Wariness wariness{kMemory};
 
   std::optional<Minority> minority;
   std::optional<Instant>
@@ -152,6 +158,7 @@ struct History {
 
  private:
   void observe_servers(const Reports& reports);
+  void observe_recovery(const Watch& watch, const ServerEntry& server);
   void observe_links(const Reports& reports);
   void spare_stragglers(const Reports& reports);
 

@@ -18,10 +18,10 @@ void Health::carry_out(const Action& action) {
   ServerHistory& history = history_.servers.at(server.record.id);
   switch (action.kind) {
     case Action::Kind::kEvictSilent:
-      return term_.evict(server, "neither the directory nor its partners hear from it");
+      return evict(server, "neither the directory nor its partners hear from it");
     case Action::Kind::kEvictUnheard:
       term_.outbox.note("unheard_server_evicted");
-      return term_.evict(server, "it cannot reach the directory");
+      return evict(server, "it cannot reach the directory");
     case Action::Kind::kEvictShard:
       return term_.evict(*action.shard);
     case Action::Kind::kEvictCut:
@@ -31,10 +31,11 @@ void Health::carry_out(const Action& action) {
       history.blamed_until = term_.now() + kDoubt;
       history_.last_cut_settled = term_.now();
       term_.outbox.note("cut_settled");
-      return term_.evict(server, fmt::format("it and {} cannot reach each other", action.other->name()));
+      return evict(server, fmt::format("it and {} cannot reach each other", action.other->name()));
     case Action::Kind::kEvictSick:
+      history.known_to_clients = false;
       term_.outbox.note("sick_server_evicted");
-      return term_.evict(server, explain(server));
+      return evict(server, explain(server));
     case Action::Kind::kSeparate:
       return separate(server, *action.other);
     case Action::Kind::kDeclareSick:
@@ -53,6 +54,17 @@ void Health::carry_out(const Action& action) {
       term_.outbox.note("diagnosis_doubted");
       return term_.add_event("diagnosis_doubted", doubt_);
   }
+}
+
+void Health::evict(const ServerEntry& server, std::string_view reason) {
+  note_fault(server);
+  term_.evict(server, reason);
+}
+
+// Taking out an empty server costs nothing, and so is no mistake.
+void Health::note_fault(const ServerEntry& server) {
+  Instant& found = history_.servers.at(server.record.id).found_at_fault;
+  if (server.usage.copies > 0) found = std::min(found, term_.now());
 }
 
 void Health::separate(const ServerEntry& one, const ServerEntry& other) {
@@ -85,6 +97,7 @@ void Health::declare(const ServerEntry& server, SickReason reason) {
     history_.last_staller = server.record.id;
     history_.last_staller_found = term_.now();
   }
+  note_fault(server);
   put(server, {reason, sick_count + 1});
   term_.outbox.note("server_found_sick");
   term_.add_event("server_sick", fmt::format("{} is sick: {}", server.name(), explain(server)));

@@ -2,7 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "directory/planning/laggards.h"
+#include "directory/planning/drain_forecast.h"
+#include "directory/planning/move_planner.h"
 
 namespace pagepool::directory {
 
@@ -38,8 +39,6 @@ class Drainer {
     /// Also those that have sent all they had, and so are partners no longer. Not those that have failed.
     absl::btree_set<ServerId> partners;
     absl::flat_hash_map<ShardId, uint64_t> shared;  ///< The most pages that each shard has had with it.
-    Crawl crawl;
-    absl::btree_map<ServerId, uint64_t> slow;  ///< The servers of moves that crawled, with no allowance.
     bool lacks_zone = false;  ///< The only places for some copy are in the zone of its page's other copy.
   };
 
@@ -61,16 +60,6 @@ class Drainer {
   void start_moves(const ServerEntry& server, Drain& drain);
   [[nodiscard]] std::string_view why_nothing_moves(const ServerEntry& server, const Drain& drain) const;
   [[nodiscard]] bool start_one(const ShardEntry& shard, bool primary, Drain& drain);
-  /// Cancels the moves that are left, for the drained server to send to others.
-  void give_up_crawling_moves(const ServerEntry& server, Drain& drain);
-  /// Whether the drained server may send the replica, though its partner would usually do so.
-  [[nodiscard]] bool may_relieve(const Replica& replica) const;
-  /// Has the drained shard send some pages in place of the partner that would end last.
-  [[nodiscard]] bool relieve_laggard(const ShardEntry& shard, Drain& drain);
-  /// Makes the drained shard the primary of one of its backups, so that it can send that.
-  [[nodiscard]] bool take_over(const Replica& backup, Drain& drain);
-  [[nodiscard]] bool has_place(const Replica& replica, Drain& drain);
-  [[nodiscard]] bool start_move(Replica replica, Drain& drain);
   /// May cut `replica` short, to what there is room for.
   [[nodiscard]] const ShardEntry* find_room(Replica& replica, Drain& drain);
   [[nodiscard]] const ShardEntry* choose_target(const Replica& replica, Drain& drain);

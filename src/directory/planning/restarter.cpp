@@ -146,8 +146,6 @@ bool Restarter::is_overdue(const Absence& absence) const {
 
 void Restarter::await(const ServerEntry& server) {
   Absence absence = server.record.absence;
-  // The last leader may have fallen before it had committed the evictions.
-  while (server.is_sent_away() && !server.members.empty()) term_.evict(*server.members.front(), true);
   if (has_lost_its_pages(server)) return fail(server, "has lost its pages");
   if (is_ready(server) && !chooser_.is_on_trial(server)) {
     absence.step = AbsenceStep::kReturning;

@@ -43,10 +43,7 @@ Settings settings_in(const FileTerms& terms, const Term& term) {
 }
 
 std::optional<std::string> find_conflict(const Join& join, const Term& term) {
-  // One that joined before zones were required may bring the last copies. The check names it.
-  const ServerEntry* known = term.table.server_named(join.profile.server);
-  const bool has_joined = known != nullptr && !known->record.declared_dead;
-  if (term.settings.require_zones && join.machine.may_be_virtual && join.zone_is_default && !has_joined) {
+  if (term.settings.require_zones && join.machine.may_be_virtual && join.zone_is_default) {
     return "it may be in a virtual machine, whose host could also run the server with a page's other copy. "
            "Give it --zone with the name of its host, rack or availability zone, the same for all servers "
            "that can fail together";

@@ -35,7 +35,7 @@ bool FormatGate::admits(LinkId link) {
   return false;
 }
 
-std::optional<std::string> FormatGate::why_not_raise(uint64_t level, bool abandons_timed_out) const {
+std::optional<std::string> FormatGate::raise(uint64_t level, bool abandons_timed_out) {
   if (level <= term_.format_level()) return std::nullopt;
   if (level > term_.own_levels().newest) {
     return fmt::format("the leading directory has only {}", format_levels(term_.own_levels()));
@@ -43,13 +43,10 @@ std::optional<std::string> FormatGate::why_not_raise(uint64_t level, bool abando
   if (const auto names = lacking(level); !names.empty()) {
     return fmt::format("too old for format level {}: {}", level, fmt::join(names, ", "));
   }
-  return abandons_timed_out ? std::nullopt : why_timed_out_object(term_.table, level);
-}
-
-void FormatGate::raise(uint64_t level) {
-  if (level <= term_.format_level()) return;
+  if (auto why_not = why_timed_out_object(term_.table, level); why_not && !abandons_timed_out) return why_not;
   term_.raise_format_level(level);
   term_.add_event("upgraded", fmt::format("the pool is now at format level {}", level));
+  return std::nullopt;
 }
 
 std::vector<std::string> FormatGate::lacking(uint32_t level) const {

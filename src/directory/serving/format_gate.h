@@ -12,9 +12,8 @@ class FormatGate {
 
   /// If not, it tells the newcomer why and closes the link.
   [[nodiscard]] bool admits(LinkId link);
-  [[nodiscard]] std::optional<std::string> why_not_raise(uint64_t level, bool abandons_timed_out) const;
-  /// A level that the pool has reached changes nothing.
-  void raise(uint64_t level);
+  /// Returns why not, if it cannot. A level that the pool has reached changes nothing.
+  [[nodiscard]] std::optional<std::string> raise(uint64_t level, bool abandons_timed_out);
   /// Names the first few servers and clients that lack `level`.
   [[nodiscard]] std::vector<std::string> lacking(uint32_t level) const;
 

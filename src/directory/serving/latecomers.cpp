@@ -69,8 +69,7 @@ bool Latecomers::has_fenced_origin(const Enrol& enrol) const {
   const auto has_caught_it = [&](std::string_view job) {
     return bars.height(Bar::Kind::kJob, bar_key(Subject::kJob, job)) >= raw(enrol.origin);
   };
-  const auto is_fenced = [&](ClientId id) { return bars.height(Bar::Kind::kClient, raw(id)) != 0; };
-  return std::ranges::any_of(origins_of(enrol), is_fenced) ||
+  return bars.height(Bar::Kind::kClient, raw(enrol.origin)) != 0 ||
          std::ranges::any_of(folders_of(path), has_caught_it);
 }
 

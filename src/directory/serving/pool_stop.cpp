@@ -20,7 +20,11 @@ AbsenceStep step_shown_by(const Join& join, const ServerEntry* server) {
     return is_empty ? AbsenceStep::kEmptied : AbsenceStep::kParking;
   }
   if (join.parked_for != 0 && join.parked_for == record.absence.stop) return AbsenceStep::kParked;
-  if (join.is_unparked) return AbsenceStep::kUnparked;
+  if (join.is_unparked) {
+    const bool is_early =
+        record.absence.step == AbsenceStep::kParked && record.absence.process == join.process;
+    return is_early ? AbsenceStep::kParked : AbsenceStep::kUnparked;
+  }
   if (join.inherits) return AbsenceStep::kParking;
   // The first shard of a server takes the port that it was given, and the others the next ones.
   const auto first_port = [](const ShardProfile& shard) { return shard.address.port - shard.shard_index; };
@@ -30,21 +34,18 @@ AbsenceStep step_shown_by(const Join& join, const ServerEntry* server) {
   return AbsenceStep::kEmptied;
 }
 
-bool has_step(const Table& table, AbsenceStep step) {
-  return std::ranges::any_of(table.servers(),
-                             [&](const auto& listed) { return listed.second.record.absence.step == step; });
+/// Some of them may be off again.
+bool have_all_been_back(const Table& table) {
+  return is_stopped(table) && std::ranges::none_of(table.servers(), [](const auto& listed) {
+           const AbsenceStep step = listed.second.record.absence.step;
+           return step == AbsenceStep::kParking || step == AbsenceStep::kParked;
+         });
 }
 
 }  // namespace
 
 bool is_stopped(const Table& table) {
   return std::ranges::any_of(table.servers(), [](const auto& listed) { return listed.second.is_stopped(); });
-}
-
-bool is_to_resume(const Table& table) {
-  return std::ranges::any_of(table.servers(), [](const auto& listed) {
-    return listed.second.is_stopped() && listed.second.record.absence.process == kToResume;
-  });
 }
 
 bool waits_for_others(const Table& table, const Join& join) {
@@ -54,20 +55,20 @@ bool waits_for_others(const Table& table, const Join& join) {
   return step == AbsenceStep::kNone || (step != AbsenceStep::kParking && step == server->record.absence.step);
 }
 
-// Only its own word shows whether the file that a server has read back was its latest.
+// A server that is listed as parked may be reading its disk, after which the pool goes on and frees them all.
 bool may_switch_off(const Term& term) {
-  const auto is_on_disk = [&](const auto& listed) {
-    const AbsenceStep step = listed.second.record.absence.step;
-    return step != AbsenceStep::kParking &&
-           (step != AbsenceStep::kUnparked || term.stop_call.is_answered_by(listed.first));
-  };
-  return is_stopped(term.table) && !is_to_resume(term.table) &&
-         std::ranges::all_of(term.table.servers(), is_on_disk);
+  bool is_held = false;
+  for (const auto& [id, server] : term.table.servers()) {
+    const AbsenceStep step = server.record.absence.step;
+    if (step == AbsenceStep::kParking) return false;
+    is_held = is_held || (step == AbsenceStep::kParked && term.stop_call.is_held_by(id));
+  }
+  return is_held;
 }
 
 std::vector<const ServerEntry*> yet_to_answer(const Term& term) {
   std::vector<const ServerEntry*> silent;
-  if (!is_to_resume(term.table)) return silent;
+  if (!have_all_been_back(term.table)) return silent;
   for (const auto& [id, server] : term.table.servers()) {
     if (server.is_stopped() && !term.stop_call.is_answered_by(id)) silent.push_back(&server);
   }
@@ -87,18 +88,10 @@ std::vector<const ShardEntry*> emptied_shards(const Term& term) {
   return emptied;
 }
 
+// No repair is planned between these evictions, so no run goes on with one of its two servers.
 void PoolStop::begin() {
   term_.outbox.note("pool_stopped");
   term_.add_event("pool_stopped", "the pool is stopped, and its servers park their memory on disk");
-  send_all_away();
-}
-
-void PoolStop::take_over() {
-  if (is_stopped(term_.table)) send_all_away();
-}
-
-// No repair is planned between these evictions, so no run goes on with one of its two servers.
-void PoolStop::send_all_away() {
   const uint64_t stop = term_.table.totals().index;
   for (const auto& [id, server] : term_.table.servers()) {
     const bool is_needed = std::ranges::any_of(
@@ -107,22 +100,17 @@ void PoolStop::send_all_away() {
     const bool takes_part = std::ranges::any_of(server.members, [&](const ShardEntry* shard) {
       return !shard->runs.empty() || !term_.watch.has_lost_touch(shard->id());
     });
-    const Absence absence =
-        is_needed || takes_part ? Absence{.step = AbsenceStep::kParking, .stop = stop} : Absence{};
-    if (!server.is_stopped() && server.record.absence.step != absence.step)
-      term_.put_absence(server, absence);
+    if (is_needed || takes_part) {
+      order_parking(server, stop);
+    } else if (server.record.absence.step != AbsenceStep::kNone) {
+      term_.put_absence(server, {});
+    }
     while (!server.members.empty()) term_.evict(*server.members.front(), true);
   }
 }
 
-void PoolStop::set_resuming(bool resumes) {
-  if (!is_stopped(term_.table) || is_to_resume(term_.table) == resumes) return;
-  for (const auto& [id, server] : term_.table.servers()) {
-    Absence absence = server.record.absence;
-    absence.process = resumes ? kToResume : 0;
-    if (server.is_stopped()) term_.put_absence(server, absence);
-  }
-  end_if_all_are_back();
+void PoolStop::order_parking(const ServerEntry& server, uint64_t stop) {
+  term_.put_absence(server, {.step = AbsenceStep::kParking, .stop = stop});
 }
 
 void PoolStop::end(std::string_view reason) {
@@ -139,20 +127,34 @@ void PoolStop::on_join(LinkId link, const Join& join) {
   const AbsenceStep step = step_shown_by(join, named);
   if (step == AbsenceStep::kNone) return;
   const ServerEntry& server = *named;
+  const Absence& absence = server.record.absence;
   const Arrival arrival = term_.outbox.peer(link)->arrival;
   if (term_.stop_call.is_late(server.record.id, join, arrival)) return;
   const bool has_copies = !join.retained_copies.empty() && !has_old_memory(server, join);
   const bool is_news = term_.stop_call.hear(server.record.id, join, has_copies, link, arrival,
                                             term_.outbox.latest_arrival(term_.now()));
-  Absence absence = server.record.absence;
-  const bool has_changed = std::exchange(absence.step, step) != step;
-  if (step == AbsenceStep::kParking) absence.stop = term_.table.totals().index;
-  if (has_changed) term_.put_absence(server, absence);
   if (step == AbsenceStep::kParking) {
+    if (absence.step != step) order_parking(server, term_.table.totals().index);
     term_.outbox.send(link, errand_of(server));
     return term_.outbox.close(link);
   }
-  if (has_changed || is_news) end_if_all_answer();
+  if (step == AbsenceStep::kParked && term_.stop_call.is_answer(arrival))
+    count_others_as_parked(absence.stop);
+  if (absence.step == step && !is_news) return;
+  if (absence.step != step) term_.put_absence(server, {.step = step, .stop = absence.stop});
+  end_if_all_answer();
+}
+
+// A parked server has outlasted their starts, so those were reboots, and the power has yet to be cut. One
+// that was told to park again may have done so after the cut.
+void PoolStop::count_others_as_parked(uint64_t stop) {
+  for (const auto& [id, server] : term_.table.servers()) {
+    const Absence& absence = server.record.absence;
+    const uint64_t process = term_.stop_call.process_of(id);
+    if (absence.step != AbsenceStep::kUnparked || process == 0 || absence.stop < stop) continue;
+    term_.outbox.note("server_back_before_the_cut");
+    term_.put_absence(server, {.step = AbsenceStep::kParked, .process = process, .stop = absence.stop});
+  }
 }
 
 void PoolStop::end_if_all_are_back() {
@@ -161,7 +163,7 @@ void PoolStop::end_if_all_are_back() {
 }
 
 void PoolStop::end_if_all_answer() {
-  if (!is_to_resume(term_.table) || has_step(term_.table, AbsenceStep::kParking)) return;
+  if (!have_all_been_back(term_.table)) return;
   // A shard whose link is closed asks again at once.
   for (const LinkId link : term_.stop_call.take_old_links()) term_.outbox.close(link);
   if (yet_to_answer(term_).empty() && !would_lose_pages()) end("its servers are back");

@@ -42,8 +42,6 @@ class ShardService {
   /// False, with nothing changed, until servers that have answered since are known to have all their pages.
   [[nodiscard]] bool bury_predecessors(const ServerEntry& server, const Join& join);
   void admit(LinkId link, const ServerEntry& server, const Join& join);
-  /// Makes `id` the successor of the Join's retained copies. A repeat changes nothing.
-  void succeed_formers(const ServerEntry& server, const Join& join, ShardId id);
   void welcome(LinkId link, const Join& join, ShardId shard, bool proven);
   void refuse(LinkId link, std::string reason);
 

@@ -53,7 +53,6 @@ void Table::index(Way way, Range range, const Placement& placement) {
     RangeSet& shared = idle[placement.backup];
     mark(in, shared, range);
     if (shared.empty()) idle.erase(placement.backup);
-    tally(in, shards_.at(placement.primary).idle_pages, placement.backup, range);
   }
 }
 

@@ -74,10 +74,9 @@ struct ShardEntry {
   uint64_t witnessed = 0;       ///< Pages that a survivor serves with it as their witness.
   uint64_t changed_at = 0;      ///< No run that names it, or did, has changed since this index.
   RangeSet runs;                ///< All that name it.
-  absl::btree_map<ShardId, uint64_t> partners;    ///< Pages of which one is primary and the other has a copy.
-  absl::btree_map<ShardId, RangeSet> idle;        ///< By their backup. See Table::first_idle_run().
-  absl::btree_map<ShardId, uint64_t> idle_pages;  ///< How many those are.
-  RangeMap<Move> moves;                           ///< All that it has a part in.
+  absl::btree_map<ShardId, uint64_t> partners;  ///< Pages of which one is primary and the other has a copy.
+  absl::btree_map<ShardId, RangeSet> idle;      ///< By their backup. See Table::first_idle_run().
+  RangeMap<Move> moves;                         ///< All that it has a part in.
 
   [[nodiscard]] ShardId id() const { return record.member.id; }
   [[nodiscard]] bool evicted() const { return record.member.evicted; }

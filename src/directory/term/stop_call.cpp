@@ -21,11 +21,21 @@ bool StopCall::hear(ServerId server, const Join& join, bool has_copies, LinkId l
   return !had_answered;
 }
 
+uint64_t StopCall::process_of(ServerId server) const {
+  const auto found = callers_.find(server);
+  return found != callers_.end() ? found->second.process : 0;
+}
+
 bool StopCall::is_answered_by(ServerId server) const {
   const auto found = callers_.find(server);
   const auto answers = [&](const auto& listed) { return listed.second.arrival > began_; };
   return found != callers_.end() &&
          std::cmp_equal(std::ranges::count_if(found->second.words, answers), found->second.shards);
+}
+
+bool StopCall::is_held_by(ServerId server) const {
+  const auto found = callers_.find(server);
+  return found != callers_.end() && found->second.latest > commanded_;
 }
 
 bool StopCall::is_empty(ServerId server, uint32_t shard_index) const {

@@ -13,14 +13,22 @@ class StopCall {
  public:
   /// Only links that arrive after `now` answer.
   void begin(Arrival now) { began_ = now; }
+  /// The same for is_held_by().
+  void on_stop_command(Arrival now) { commanded_ = now; }
 
   /// Whether a later process of that server has been heard.
   [[nodiscard]] bool is_late(ServerId server, const Join& join, Arrival arrival) const;
   /// A new process begins the call again. Returns false if this shard had answered already.
   bool hear(ServerId server, const Join& join, bool has_copies, LinkId link, Arrival arrival, Arrival now);
 
+  /// Whether a link that arrived then was opened after every process that has been heard had begun.
+  [[nodiscard]] bool is_answer(Arrival arrival) const { return arrival > began_; }
+  /// The last that was heard, or zero.
+  [[nodiscard]] uint64_t process_of(ServerId server) const;
   /// By every shard of one process.
   [[nodiscard]] bool is_answered_by(ServerId server) const;
+  /// Whether the last process that was heard has run since the last `stop`.
+  [[nodiscard]] bool is_held_by(ServerId server) const;
   /// Whether that shard has shown that it has no copies, or only old ones.
   [[nodiscard]] bool is_empty(ServerId server, uint32_t shard_index) const;
   /// The links that are too old to answer, each once.
@@ -40,6 +48,7 @@ class StopCall {
   };
 
   Arrival began_;
+  Arrival commanded_;
   absl::btree_map<ServerId, Caller> callers_;
 };
 

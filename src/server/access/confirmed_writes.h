@@ -21,8 +21,8 @@ class ConfirmedWrites {
 
   [[nodiscard]] bool contains(ClientId client, uint64_t sequence) const;
   void learn(ClientId client, Confirmation confirmation);
-  /// As learn(), and may remember to pass on all that it has confirmed.
-  void learn_from_client(ClientId client, Confirmation confirmation, bool pass_on);
+  /// As learn(), and remembers to pass it on to the backups.
+  void learn_from_client(ClientId client, Confirmation confirmation);
   /// An agent tells the backups itself, unless it says that it cannot. It is told which guests are retired.
   void learn_from_agent(LinkId agent, GuestConfirmations& news);
   /// Starts to tell `shards` what is new, and everything on a link that is new. A client may be unable to
@@ -50,7 +50,6 @@ class ConfirmedWrites {
   absl::btree_map<ClientId, Confirmation> passed_on_;
   /// For each partner's link, the client from which it has yet to be sent `passed_on_`, if there is one.
   absl::btree_map<LinkId, std::optional<ClientId>> links_;
-  Instant next_news_ = Instant::min();
   bool sweeping_ = false;
 };
 

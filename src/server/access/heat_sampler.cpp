@@ -16,13 +16,12 @@ void HeatSampler::sample(PageKey extent, PageKey key) {
   slot.accesses = slot.key == key ? slot.accesses + kOneIn : slot.accesses - kOneIn;
 }
 
-void HeatSampler::fill(Report& report, Duration busy, uint64_t carried, uint64_t messages, Instant now) {
+void HeatSampler::fill(Report& report, Duration busy, uint64_t carried, Instant now) {
   started_ = std::min(started_, now);
   if (now - started_ < kSamplePeriod) return;
   report.sampled = now - std::exchange(started_, now);
   report.busy = busy - std::exchange(busy_at_start_, busy);
   report.carried = carried - std::min(std::exchange(carried_at_start_, carried), carried);
-  report.messages = messages - std::exchange(messages_at_start_, messages);
   for (const auto& [extent, accesses] : std::exchange(extents_, {}))
     report.extents.push_back({extent, accesses});
   for (const Heat& slot : std::exchange(slots_, {})) {

@@ -18,8 +18,8 @@ class HeatSampler {
   }
 
   /// Puts a sample into `report` if one is due, and starts the next. `busy` is as in TimeAccount, and
-  /// `carried` and `messages` too are totals.
-  void fill(Report& report, Duration busy, uint64_t carried, uint64_t messages, Instant now);
+  /// `carried` too is a total.
+  void fill(Report& report, Duration busy, uint64_t carried, Instant now);
 
  private:
   static constexpr uint64_t kOneIn = 16;
@@ -31,7 +31,6 @@ class HeatSampler {
   Instant started_ = kNever;
   Duration busy_at_start_{};
   uint64_t carried_at_start_ = 0;
-  uint64_t messages_at_start_ = 0;
   absl::btree_map<PageKey, uint64_t> extents_;
   /// Each slot runs a majority vote among the pages that hash to it.
   std::array<Heat, 1U << kSlotBits> slots_{};

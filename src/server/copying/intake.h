@@ -28,7 +28,7 @@ class Intake {
   /// One step of background work.
   void on_turn();
 
-  [[nodiscard]] bool is_active() const { return !matching_.empty() || !held_.empty(); }
+  [[nodiscard]] bool is_active() const { return !matching_.empty(); }
 
  private:
   /// A chunk of versions. It is small on a link but takes long to match, so a turn does only a slice of one.
@@ -41,18 +41,6 @@ class Intake {
     PageKey matched_to = 0;
   };
 
-  /// A chunk of pages that waits for the records of a retained page to be thinned out, or behind one that
-  /// does.
-  struct Held {
-    LinkId link{};
-    ShardId from{};
-    Pages chunk;
-    std::vector<std::byte> payload;
-  };
-
-  /// Takes a step towards records that store() can pass on in one turn. False once there is no more to do.
-  [[nodiscard]] bool thin_out_for(const Pages& chunk);
-  void take(LinkId link, ShardId from, const Pages& chunk, Bytes payload);
   /// True once the answer is complete.
   [[nodiscard]] bool match_slice(Matching& chunk);
   [[nodiscard]] bool is_expected(ShardId from, const Pages& chunk, const Placement& placement) const;
@@ -71,7 +59,6 @@ class Intake {
   Repairer& repairer_;
   HeldOutput& output_;
   std::deque<Matching> matching_;
-  std::deque<Held> held_;
 };
 
 }  // namespace pagepool

@@ -113,14 +113,9 @@ void Mover::limit_frozen_pages() {
   for (const Move& move : moves_) slice = std::max(slice, move.intent.swaps() ? move.intent.slice : 0);
   // The oldest move gets all that it can use, since accesses to a half-moved range cost a redirection each.
   uint32_t room = kFrozenSlices * std::min(slice, UINT32_MAX / kFrozenSlices);
-  const bool has_swaps = std::ranges::any_of(moves_, [](const Move& move) { return move.intent.swaps(); });
-  // But copies take seconds, and partners would have nothing to send while swaps waited behind them.
-  uint32_t room_for_copies = has_swaps ? context_.settings.move_slice_pages : room;
   for (Move& move : moves_) {
     if (!move.copy) continue;
-    const uint32_t most = move.intent.swaps() ? room : std::min(room, room_for_copies);
-    const auto [allowed, pages] = prefix_of(move, move.remaining, std::max(most, 1U));
-    if (!move.intent.swaps()) room_for_copies -= std::min(room_for_copies, pages);
+    const auto [allowed, pages] = prefix_of(move, move.remaining, std::max(room, 1U));
     move.copy->allow_to(holds ? move.copy->taken_to() : std::max(allowed.end, move.copy->taken_to()));
     room -= std::min(room, pages);
   }

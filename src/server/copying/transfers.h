@@ -76,16 +76,11 @@ class Transfer {
  private:
   friend class Transfers;
 
-  struct SentChunk {
-    uint32_t history = 0;
-    Instant at{};
-  };
-
   TransferPlan plan_;
   ShardId leaving_{};  ///< The shard that gives up its copy once this is done, if any.
   std::shared_ptr<Transfer> comparison_;
   State state_ = State::kRunning;
-  std::deque<SentChunk> unanswered_;  ///< Of pages.
+  std::deque<uint32_t> sent_in_;  ///< The history of each chunk of pages that awaits its receipt.
   uint64_t attempt_ = 0;  ///< Names it on the wire. It changes whenever what was sent must be sent again.
   PageKey allowed_to_;
   PageKey asked_to_;
@@ -96,9 +91,7 @@ class Transfer {
   std::deque<uint32_t> credits_;  ///< Each is good for one chunk.
   bool turned_down_ = false;      ///< Until a chunk is stored, it sends one at a time.
   bool setback_ = false;
-  bool has_begun_ = false;
-  Exchanges::Place beginning_;
-  bool waits_ = false;  ///< In this turn, for its rate or for its place.
+  bool at_ceiling_ = false;  ///< In this turn.
   std::vector<Range> unmended_;
   Instant resume_at_;
   Instant last_progress_{};
@@ -150,8 +143,6 @@ class Transfers {
   [[nodiscard]] bool may_send_damaged(Transfer& transfer, PageKey key);
   void send_versions(Transfer& transfer, LinkId link, Range range);
   void ask_for_credit();
-  /// Dials its link, once the server has a place for that. False if it must wait.
-  [[nodiscard]] bool begin(Transfer& transfer);
   [[nodiscard]] bool wants_credit(Transfer& transfer);
   /// False if the budget lets no other transfer ask either.
   [[nodiscard]] bool ask(Transfer& transfer);

@@ -23,7 +23,7 @@ class Holders {
 
   /// Tells the holders to drop their mappings of `range`, which is about to move, one each `interval`, and no
   /// faster than they answer. In a drain it also covers the runs that will move next, up to
-  /// Settings::move_range_pages written pages in all, and their moves then wait for this revocation.
+  /// Settings::move_range_pages in all, and their moves then wait for this revocation.
   [[nodiscard]] RevocationId revoke(Range range, Duration interval);
   /// Whether every holder has acknowledged, lost its session, or been barred. Earlier revocations count,
   /// because their holders may have been left out of this one.
@@ -53,7 +53,6 @@ class Holders {
   struct Unanswered {
     LinkId link{};
     Instant awaited_until{};
-    Exchanges::Place place;
   };
   struct Revocation {
     absl::btree_set<LinkId> awaited;
@@ -74,7 +73,8 @@ class Holders {
   absl::btree_map<PageKey, absl::btree_set<LinkId>> by_extent_;
   absl::btree_map<RevocationId, Revocation> revocations_;
   std::deque<Broadcast> broadcasts_;
-  /// Answers set the pace. Each of these also has a place in the window that the server's shards share.
+  /// All shards of a drained server revoke at once, and their holders would fill its port. So answers set the
+  /// pace.
   std::array<Unanswered, 2> unanswered_{};
   RangeMap<bool> revoked_ahead_;  ///< Granted to nobody until the drain ends or pauses.
   std::deque<Mapping> news_;      ///< The last few announcements.

@@ -27,9 +27,6 @@ class Admission {
   /// What one link has shown that it needs, and could use without a queue. So machines that begin together do
   /// not each get what one had alone.
   struct Need {
-    /// So many of its attempts may wait for a stalled partner. They are in no queue, and report nothing.
-    void on_held(uint32_t held);
-
     double attempts = 0;
   };
 

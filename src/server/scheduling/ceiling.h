@@ -25,11 +25,8 @@ class Ceiling {
     const auto pages = static_cast<uint32_t>(std::clamp<uint64_t>(rate / (1s / kLongestChunk), 1, wanted));
     const auto per_second = static_cast<double>(rate);
     rate_ = std::min(rate_, per_second);
-    const double kept = earned_;
     earn_to(now);
     rate_ = per_second;
-    // Shards begin one after another, and would then all catch up together.
-    if (!has_begun_) earned_ = std::min(earned_, std::max<double>(kept, pages));
     earned_ = std::min(earned_, pages + per_second * seconds(kLongestArrears));
     const Duration gap = gap_for(pages, per_second);
     spaced_to_ = std::clamp(spaced_to_, now - gap - std::max(kGrain, lateness), now);
@@ -38,7 +35,6 @@ class Ceiling {
   void spend(uint32_t pages, uint64_t rate) {
     spaced_to_ += gap_for(pages, static_cast<double>(rate));
     earned_ -= pages;
-    has_begun_ = true;
   }
   /// Time in which the shard has no part of a rate pays for nothing. What it had earned is kept, since it
   /// holds its part at the end of each move, while it waits for the directory and has nothing to send.
@@ -46,7 +42,6 @@ class Ceiling {
     earn_to(now);
     rate_ = 0;
     spaced_to_ = kNever;
-    has_begun_ = false;
   }
 
  private:
@@ -67,7 +62,6 @@ class Ceiling {
   Instant earned_to_{};
   double rate_ = 0;  ///< As it was then.
   Instant spaced_to_ = kNever;
-  bool has_begun_ = false;  ///< Since its last rest.
 };
 
 }  // namespace pagepool

@@ -15,8 +15,6 @@ namespace pagepool {
 class DelayGauge {
  public:
   void on_probe(Duration round_trip, Duration shortest, Duration wait);
-  /// From a chunk to its receipt, or from credit to its chunk.
-  void on_chunk(uint32_t pages, Duration round_trip);
   [[nodiscard]] size_t probes() const { return delays_.size(); }
   /// Takes the probes since the last call as one round. `yielding` if copies are being cut.
   void end_round(Instant now, bool yielding);
@@ -27,7 +25,6 @@ class DelayGauge {
   /// The delay that copies do not cause. It rises only when cutting them has not removed a delay, or a queue
   /// that grew slowly enough would become usual.
   [[nodiscard]] Duration usual_delay() const { return std::min(least_, earlier_least_); }
-  [[nodiscard]] Duration shortest() const { return shortest_; }
   /// A round trip to a typical partner when there is no queue.
   [[nodiscard]] Duration calm_round_trip() const {
     return shortest_ + (only_threads_are_full() ? Duration{} : usual_delay());
@@ -40,8 +37,6 @@ class DelayGauge {
   [[nodiscard]] Duration wait_for_lulls() const;
   /// Whether threads are saturated, and the wait for them explains the whole round trip, so that no port is.
   [[nodiscard]] bool only_threads_are_full() const;
-  /// The largest chunk that has taken little longer than a probe does.
-  [[nodiscard]] uint32_t quick_chunk() const { return quick_chunk_; }
 
  private:
   std::vector<Duration> delays_;
@@ -52,7 +47,6 @@ class DelayGauge {
   Duration least_{};
   Duration earlier_least_{};
   Instant turnover_{};
-  uint32_t quick_chunk_ = 0;
 };
 
 }  // namespace pagepool

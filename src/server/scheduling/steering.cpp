@@ -105,16 +105,8 @@ void Steering::on_round(const Round& round) {
   // Saturated threads pass for a queue until the gauge has learnt how long the wait for them is.
   const bool was_misled = round.blind && agreements_ == 0 && capacity() < carried_ * (1 - kAgreement);
   if (round.paced && !round.queued && (round.end >= next_search_ || was_misled)) searching_ = true;
-  if (queued && backing_off_) doubt_capacity(round);
   last_ = round;
   change_pace(round, queued);
-}
-
-// A long spell of jitter ends a search too. But a queue at the link goes when the traffic is halved.
-void Steering::doubt_capacity(const Round& round) {
-  if (round.throughput >= capacity() / 2 || capacity() >= known_ * (1 - kAgreement)) return;
-  found_ = std::min(2 * capacity(), known_);
-  next_search_ = round.end;
 }
 
 void Steering::change_pace(const Round& round, bool queued) {

@@ -56,7 +56,6 @@ class Steering {
   /// Without accesses, a real search costs nothing.
   [[nodiscard]] bool is_rechecking(const Round& round) const;
   void start_afresh(Instant now);
-  void doubt_capacity(const Round& round);
   void change_pace(const Round& round, bool queued);
   void end_search(const Round& round);
   void keep_result(double found, Duration rest, Instant now);

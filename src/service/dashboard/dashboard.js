@@ -58,7 +58,7 @@ function healthOf(status) {
   if (status.unconfirmed_servers.length) return ["warn", `Cannot hear ${status.unconfirmed_servers.join(", ")}`];
   if (status.missing_servers.length) return ["warn", `Missing: ${status.missing_servers.join(", ")}`];
   const throttled = status.servers.filter((server) => server.throttled).map(({ name }) => name);
-  if (throttled.length) return ["warn", `Throttled: ${throttled.join(", ")}`];
+  if (throttled.length) return ["warn", `Short of CPU time: ${throttled.join(", ")}`];
   if (directoriesAtRisk) return ["warn", "No directory or etcd member to spare"];
   if (status.pages_in_one_zone) return ["warn", `${status.pages_in_one_zone} pages have both copies in one zone`];
   if (status.reserve_missing_bytes) return ["warn", "The reserve for repairs is in use"];

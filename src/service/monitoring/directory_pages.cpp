@@ -27,7 +27,7 @@ void add_server(Metrics& metrics, const json& server) {
   const json& sickness = server.at("sickness");
   metrics.add("server_sick", "1 if the server is sick, with the reason.", !sickness.is_null(),
               {name[0], {"reason", sickness.is_null() ? json("none") : sickness.at("reason")}});
-  metrics.add("server_throttled", "1 if the server is short of CPU time or has a slow port.",
+  metrics.add("server_throttled", "1 if the server has lately been short of CPU time.",
               server.at("throttled").get<bool>(), name);
   const json& drain = server.at("drain");
   if (drain.is_null()) return;

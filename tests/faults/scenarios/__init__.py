@@ -88,7 +88,6 @@ PLAIN: list[Scenario] = [
     sickness.server_closed_to_the_only_client,
     sickness.server_stutters,
     sickness.server_is_throttled,
-    sickness.server_has_a_slow_link,
     sickness.server_loses_packets,
     sickness.server_loses_packets_to_agents,
     sickness.replacement_without_an_address,

@@ -107,7 +107,6 @@ def power_cut_after_a_stop(trial: Trial) -> None:
     wait_for("four servers to be back", lambda: list(pool.status()["stop"]["parked"]) == ["s4"])
     require(pool.status()["stop"]["emptied"] == ["s0"], "the damage went unnoticed")
     pool["s4"].start()
-    pool.command("stop", "--resume")
     for client in clients:
         client.process.resume()
     trial.finish()

@@ -120,22 +120,6 @@ def server_is_throttled(trial: Trial) -> None:
     trial.finish()
 
 
-def server_has_a_slow_link(trial: Trial) -> None:
-    """Its link carries 600 pages a second, and its share of the reads is three times as many."""
-    pool = trial.start()
-    pool.command("rebalance", "--on")
-    for machine in ("h1", "h2", "h3"):
-        trial.load(machine, "--reads", 1, "--hot-share", 0, "--rate", 3000, "--depth", 12)
-    trial.network.limit(["s0"], megabits=20)
-    wait_for("it to be named", lambda: bool(pool.server("s0")["throttled"]))
-    primaries = pool.server("s1")["primaries"]
-    wait_for("its primaries to leave", lambda: bool(pool.server("s0")["primaries"] < primaries / 2))
-    status = pool.status()
-    require(status["evictions"] == 0 and status["every_page_has_two_copies"], "it was evicted")
-    trial.network.limit(["s0"])
-    trial.finish()
-
-
 def server_loses_packets(trial: Trial) -> None:
     trial.start()
     trial.usual_load()

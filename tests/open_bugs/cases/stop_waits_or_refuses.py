@@ -1,10 +1,7 @@
 """After a stop, the first server that is back is cut off from the leader. With --control, from a standby."""
 
-import subprocess
-
 from tests.open_bugs.harness.checks import CONTROL, need, verdict, within
 from tests.open_bugs.harness.daemons import Site
-from tests.open_bugs.harness.pool import BINARY
 
 p = Site(3)
 for n in range(4):
@@ -18,5 +15,4 @@ need("return", lambda: "s0" in p.status()["stop"].get("unparked", ()))
 leader = next(n for n in range(3) if "leading from" in p.log(f"d{n}"))
 p.cut([2 + (leader + CONTROL) % 3], [10])
 p.start_again("s1", "s2", "s3")
-resume = subprocess.Popen([BINARY, "stop", "--resume"])
-verdict(not within(15, lambda: resume.poll() == 0), f"the stop is {p.status()['stop']}")
+verdict(not within(15, lambda: p.status()["stop"] is None), f"the stop is {p.status()['stop']}")

@@ -1,4 +1,4 @@
-"""A program keeps a region's id in a file, etcd goes back, and another region gets that id.
+"""A program keeps a region's handle in a file, etcd goes back, and another region gets that id.
 
 Regions are made and dropped until the id comes round, so this shows the harm and not the odds.
 With --control the other region gets the next id.
@@ -21,8 +21,8 @@ int main(int count, char** words) {
   pagepool_region region;
   char text[7] = "";
   if (pagepool_connect(NULL, &client) || pagepool_open_region(client, words[1], &region)) return 2;
-  if (count > 2) return !fwrite(&region.id, sizeof region.id, 1, fopen("kept", "w"));
-  if (!fread(&region.id, sizeof region.id, 1, fopen("kept", "r"))) return 2;
+  if (count > 2) return !fwrite(&region, sizeof region, 1, fopen("kept", "w"));
+  if (!fread(&region, sizeof region, 1, fopen("kept", "r"))) return 2;
   const pagepool_status status = pagepool_read_bytes(client, &region, 0, text, 6);
   printf("%s", status == PAGEPOOL_OK ? text : pagepool_status_name(status));
 }
@@ -68,5 +68,5 @@ while time.monotonic() < began + 200:
     p.need_up(2)
     if make("theirs", up_to_id=wanted) == wanted:
         found = run("theirs")
-        verdict(found == "theirs", f"the stored id of the region 'mine' reads: {found}")
+        verdict(found == "theirs", f"the stored handle of the region 'mine' reads: {found}")
 verdict(False, "each restore skipped that id")

@@ -63,7 +63,7 @@ class Study {
     do_chore();
     findings.length = world_.now() - began;
     findings.p99 = accesses.take_tail();
-    measure(findings, began);
+    measure(findings);
     return findings;
   }
 
@@ -229,16 +229,12 @@ class Study {
     return worst;
   }
 
-  void measure(Findings& findings, Time began) {
+  void measure(Findings& findings) {
     const bool repairs = story_.repairs();
     POOL_CHECK(table().totals().evictions == (repairs ? 1 : 0), "{}: a live server is evicted",
                story_.describe());
     const Priority elective = story_.chore == Chore::kRebalance ? Priority::kRebalance : Priority::kDrain;
-    const Priority priority = repairs ? Priority::kRepair : elective;
-    findings.rate = tap_.busiest(priority).steady_rate() / story_.link();
-    const std::vector<Time> ends = tap_.ends(priority);
-    findings.half_done = ends.at((ends.size() - 1) / 2) - began;
-    findings.most_done = ends.at((9 * ends.size() - 1) / 10) - began;
+    findings.rate = tap_.busiest(repairs ? Priority::kRepair : elective).steady_rate() / story_.link();
     findings.senders = tap_.most_senders();
     findings.frozen = tap_.most_frozen();
     findings.queues = take_queues();

@@ -15,9 +15,7 @@ struct Queues {
 /// How a story went. Rates are shares of one link.
 struct Findings {
   Duration length{};
-  Duration half_done{};  ///< When half of the sending servers had sent their last page.
-  Duration most_done{};  ///< Nine tenths.
-  double rate = 0;       ///< Of the chore's copies, through the port that carried most.
+  double rate = 0;  ///< Of the chore's copies, through the port that carried most.
   size_t senders = 0;
   size_t frozen = 0;
   Queues queues_before;

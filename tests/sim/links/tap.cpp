@@ -26,15 +26,6 @@ const Flow& Tap::busiest(Priority priority) const {
   return std::ranges::max_element(ports, {}, [](const auto& port) { return port.second.pages(); })->second;
 }
 
-std::vector<Time> Tap::ends(Priority priority) const {
-  std::vector<Time> ends;
-  for (const auto& [port, flow] : ports_.at(raw(priority))) {
-    if (port.starts_with("from ") && flow.pages() > 0) ends.push_back(flow.last());
-  }
-  std::ranges::sort(ends);
-  return ends;
-}
-
 void Tap::on_sent(Socket& from, const Frame& frame) {
   if_holds<Ask>(frame, [&](const Ask& ask) {
     priorities_[{from.owner, ask.transfer}] = ask.priority;

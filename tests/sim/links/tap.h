@@ -37,8 +37,6 @@ class Tap final : public Observer {
  public:
   /// Through the port and direction that carried the most pages of that priority.
   [[nodiscard]] const Flow& busiest(Priority priority) const;
-  /// When each server sent its last page, in order.
-  [[nodiscard]] std::vector<Time> ends(Priority priority) const;
   /// As all servers together sent them.
   [[nodiscard]] const Flow& sent(Priority priority) const { return sent_.at(raw(priority)); }
   /// The most shards that have waited for one server's credit at once.

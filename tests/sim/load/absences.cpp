@@ -18,10 +18,9 @@ void Absences::tend_stop(const Json& status) {
   const Json& stop = status.at("stop");
   if (!stop.is_null() && random_.percent(10)) {
     pool_.admin().cancel_stop();
-  } else if (Errands::are_parked(status) && status.at("resuming") == false) {
+  } else if (Errands::are_parked(status) && stop.contains("parked")) {
     for (Server* server : pool_.running_servers())
       errands_.cycle_power(*server, random_.up_to(300ms), Errands::Disk::kSound);
-    pool_.admin().resume();
   }
 }
 

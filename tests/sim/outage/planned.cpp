@@ -89,7 +89,6 @@ class PlannedOutageTrial final : public Observer, private FilledPool {
       errands_.cycle_power(*server, random_.spread(10ms, 6s),
                            server == unlucky ? Errands::Disk::kMissing : Errands::Disk::kSound);
     }
-    pool_.admin().resume();
     world_.run_for(6s);
   }
 

@@ -20,9 +20,6 @@ class RepeatedCutsTrial final : private FilledPool {
     await([&] { return status().at("may_switch_off") == true; }, "some server does not park");
     parked_ = pool_.running_servers();
     if (random_.percent(30)) reboot_in_turn();
-    if (random_.percent(30)) reboot_together();
-    cut_power();
-    pool_.admin().resume();
     for (uint64_t cuts = 2 + random_.below(6); cuts > 0; --cuts) {
       cut_power();
       start_some();
@@ -50,13 +47,6 @@ class RepeatedCutsTrial final : private FilledPool {
       world_.run_for(3 * pool_.settings().takeover);
       POOL_CHECK(status().at("may_switch_off") == true, "reboots take back the all-clear");
     }
-  }
-
-  void reboot_together() {
-    cut_power();
-    for (Server*& server : parked_) server = &errands_.unpark(*server);
-    world_.run_for(3 * pool_.settings().takeover);
-    await([&] { return status().at("may_switch_off") == true; }, "reboots take back the all-clear");
   }
 
   void cut_power() {

@@ -67,10 +67,6 @@ class StaleMemoryTrial final : private FilledPool {
         pool_.revive(*stale->second);
       }
     }
-    pool_.admin().resume();
-    // Stale memory is told to park, and gives way to its file.
-    if (!are_disks_old)
-      return await([&] { return status().at("stop").is_null(); }, "a file is not read back");
     world_.run_for(5s);
     POOL_CHECK(!status().at("stop").is_null(), "the stop ends without the latest memory");
     for (const auto& [name, stale] : stale_) {

@@ -60,16 +60,11 @@ void Load::begin(Client& client, PageKey key, Operation operation, Time began) {
 }
 
 Served Load::measure(Duration span) {
-  return measure([&] { world_.run_for(span); });
-}
-
-Served Load::measure(const std::function<void()>& run) {
   done_ = failed_ = 0;
   waits_.clear();
-  const Time start = world_.now();
-  run();
+  world_.run_for(span);
   if (waits_.empty()) waits_.push_back(Duration::max());
-  return {static_cast<double>(done_) / seconds(world_.now() - start), failed_, percentile(waits_, 99),
+  return {static_cast<double>(done_) / seconds(span), failed_, percentile(waits_, 99),
           std::ranges::max(waits_)};
 }
 

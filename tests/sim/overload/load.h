@@ -36,8 +36,6 @@ class Load {
   void set(const Demand& demand);
   /// Runs the world for `span`.
   [[nodiscard]] Served measure(Duration span);
-  /// The same, for as long as `run` runs the world.
-  [[nodiscard]] Served measure(const std::function<void()>& run);
 
  private:
   void begin(Client& client, PageKey key, Operation operation, Time began);

@@ -5,7 +5,7 @@
 namespace pagepool::sim::overload {
 
 std::string Story::describe() const {
-  constexpr std::array kFaults{"", "crash", "stop", "drain"};
+  constexpr std::array kFaults{"", "crash", "stop"};
   constexpr std::array kLimits{"link", "shard", "port"};
   const char* plot =
       fault != Fault::kNone ? kFaults.at(static_cast<size_t>(fault)) : kLimits.at(static_cast<size_t>(limit));
@@ -46,15 +46,6 @@ Story draw_story(uint64_t seed, uint32_t servers) {
       // Calls time out at the slow ports, and are made again.
       Story{
           .limit = Limit::kPackets, .servers = 16, .machines = 64, .guests = 2, .load = 0.8, .slow_ports = 2},
-      // The same ports, and no agents.
-      Story{.limit = Limit::kPackets, .servers = 12, .machines = 32, .timeout = 3s, .load = 3},
-      // Ranges are short, so most of the packets that they take to move carry no page.
-      Story{.limit = Limit::kPackets,
-            .servers = 16,
-            .machines = 64,
-            .guests = 1,
-            .load = 0.125,
-            .fault = Fault::kDrain},
   };
   Story story;
   if (seed <= kFixed.size()) {
@@ -69,9 +60,8 @@ Story draw_story(uint64_t seed, uint32_t servers) {
              .load = random.one_of({1.2, 2.0, 4.0, 10.0}),
              .round_trip = random.one_of<Duration>({200us, 200us, 2ms})};
   }
-  if (story.limit == Limit::kPackets) return story;
   // One page is on two servers, however many there are.
-  story.servers = story.one_page ? 3 : servers;
+  if (story.limit != Limit::kPackets) story.servers = story.one_page ? 3 : servers;
   // Half of all accesses then meet the one that fails.
   if (story.fault != Fault::kNone) story.servers = 4;
   return story;

@@ -10,7 +10,7 @@ namespace pagepool::sim::overload {
 enum class Limit : uint8_t { kLink, kShard, kPackets };
 
 /// What becomes of one server under the story's load.
-enum class Fault : uint8_t { kNone, kCrash, kStop, kDrain };
+enum class Fault : uint8_t { kNone, kCrash, kStop };
 
 /// One pool, and a load that it has to carry for a while.
 struct Story {

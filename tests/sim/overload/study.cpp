@@ -23,12 +23,7 @@ constexpr uint64_t kUsedPagesInRepair = 65'536;
 constexpr double kPagesPerSecond = 3000;
 constexpr uint64_t kPagesForServer = 1U << 20U;
 constexpr uint64_t kUsedPagesForServer = 512;
-constexpr uint64_t kPagesBehindPort = 4096;
 constexpr double kLightLoad = 0.25;
-
-bool moves_behind_ports(const Story& story) {
-  return story.limit == Limit::kPackets && story.fault != Fault::kNone;
-}
 
 Work work_of(const Story& story) {
   if (story.limit != Limit::kShard) return {};
@@ -73,10 +68,6 @@ class Study {
  private:
   [[nodiscard]] const Table& table() const { return referee_.table().table(); }
 
-  [[nodiscard]] uint64_t pages_for_server() const {
-    return moves_behind_ports(story_) ? kPagesBehindPort : kPagesForServer;
-  }
-
   void await(std::string_view what, const std::function<bool()>& done) {
     POOL_CHECK(world_.run_until(done, 60s, 1ms), "a minute passes before {}", what);
   }
@@ -98,13 +89,6 @@ class Study {
                              static_cast<size_t>(found.peak),
                              true,
                              1s};
-    story_.fault == Fault::kNone ? surge(load, heavy, found) : empty_a_server(load, heavy, found);
-    found.after = load.measure(1s);
-    found.evictions = table().totals().evictions;
-    return found;
-  }
-
-  void surge(Load& load, const Load::Demand& heavy, Findings& found) {
     Load::Demand light = heavy;
     light.rate = kLightLoad * found.peak;
     load.set(light);
@@ -114,18 +98,9 @@ class Study {
     found.during = load.measure(4s);
     load.set(light);
     world_.run_for(5s);
-  }
-
-  void empty_a_server(Load& load, const Load::Demand& demand, Findings& found) {
-    load.set(demand);
-    found.before = load.measure(2s);
-    const Usage& usage = table().server_named("s0")->usage;
-    const Time start = world_.now();
-    found.during = load.measure([&] {
-      POOL_CHECK(pool_.admin().ask({{"command", "drain"}, {"server", "s0"}}).at("ok") == true, "no drain");
-      await("the drain ends", [&] { return usage.copies == 0; });
-    });
-    found.took = world_.now() - start;
+    found.after = load.measure(1s);
+    found.evictions = table().totals().evictions;
+    return found;
   }
 
   void overload(Load& load, const Load::Demand& heavy, Findings& found) {
@@ -197,7 +172,7 @@ class Study {
       for (uint32_t count = 0; count < std::max(story_.guests, 1U); ++count) {
         Client& client = *clients.emplace_back(&pool_.add_client(computer));
         client.post([this, &client, verb = clients.size() == 1 ? RegionVerb::kCreate : RegionVerb::kOpen] {
-          client.call(verb, "r", story_.servers * pages_for_server(),
+          client.call(verb, "r", story_.servers * kPagesForServer,
                       [this](const CallResult& result) { opened_ += result.status == Status::ok ? 1 : 0; });
         });
         if (clients.size() == 1) await("the region is made", [&] { return opened_ == 1; });
@@ -212,11 +187,9 @@ class Study {
   [[nodiscard]] std::vector<PageKey> choose_pages() const {
     const Range keys = keys_of(table().regions().begin()->second.region);
     const PageKey end = story_.one_page ? keys.first + story_.neighbours : keys.end;
-    const uint64_t used = story_.repairs_long          ? kUsedPagesInRepair
-                          : moves_behind_ports(story_) ? kPagesBehindPort
-                                                       : kUsedPagesForServer;
+    const uint64_t used = story_.repairs_long ? kUsedPagesInRepair : kUsedPagesForServer;
     std::vector<PageKey> pages;
-    for (PageKey key = keys.first; key < end; key += story_.one_page ? 1 : pages_for_server() / used)
+    for (PageKey key = keys.first; key < end; key += story_.one_page ? 1 : kPagesForServer / used)
       pages.push_back(key);
     return pages;
   }
@@ -258,15 +231,11 @@ std::string broken_promises(const Story& story, const Findings& found) {
   // Pages with a replica behind a slow port may fail, but no others.
   const double usual = 1 - 1.0 * story.slow_ports / story.servers;
   require(useful >= std::min(0.9, usual * usual), "useful work falls", useful);
-  require(found.evictions == (story.fault == Fault::kNone || story.fault == Fault::kDrain ? 0 : 1),
-          "load evicts a server", static_cast<double>(found.evictions));
+  require(found.evictions == (story.fault == Fault::kNone ? 0 : 1), "load evicts a server",
+          static_cast<double>(found.evictions));
   require(found.upkeep <= 0.4, "an idle pool fills its ports", found.upkeep);
-  if (moves_behind_ports(story)) {
-    require(found.during.p99 <= story.timeout, "copies make accesses wait long", seconds(found.during.p99));
-    require(found.took <= 5s, "copies take long", seconds(found.took));
-  } else if (story.fault == Fault::kCrash) {
+  if (story.fault == Fault::kCrash)
     require(found.longest() <= story.timeout, "a crash makes an access wait long", seconds(found.longest()));
-  }
   if (story.pauses > 0s) {
     require(growth(found.during) <= 2.5, "a short timeout makes waits longer", growth(found.during));
   } else {

@@ -13,7 +13,6 @@ struct Findings {
   Served after;     ///< The light load again, from a second after the story's load has ended.
   // With a fault, all four are of the story's load: before it, for half a second each, and from then on.
   uint64_t evictions = 0;
-  Duration took{};    ///< By a drain behind ports that are short of packets, which is then `during`.
   double upkeep = 0;  ///< The share of a port's packets that the idle pool takes, where those are short.
 
   [[nodiscard]] Duration longest() const { return std::max({onset.longest, during.longest, after.longest}); }

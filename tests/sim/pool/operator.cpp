@@ -15,8 +15,6 @@ void Operator::call(const Json& command, Reply reply) {
   post([this, call = Call{command.dump(), std::move(reply)}] { calls_.push_back(call); });
 }
 
-void Operator::resume() { call({{"command", "stop"}, {"resume", true}}); }
-
 void Operator::cancel_stop() {
   call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}}, [this](const Json& plan) {
     if (plan.at("ok") != true) return;

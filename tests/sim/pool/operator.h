@@ -21,7 +21,6 @@ class Operator final : public Actor, private Machine {
   Json ask(const Json& command);
   /// As the command line does: it asks what that would lose, and agrees to no more.
   void cancel_stop();
-  void resume();
   [[nodiscard]] bool has_agreed_to_lose(uint64_t pages) const {
     return has_declared_dead_ || pages <= pages_given_up_;
   }

@@ -75,15 +75,14 @@ void SlowPool::on_delivered(Socket& to, const Frame& frame) {
   std::ignore = dispatch<Access>(frame, [&](const Access& /*access*/, Bytes /*payload*/) { ++attempts; });
 }
 
-TEST_F(SlowPool, ServersThatStarveInTurnDelayNoFailover) {
+TEST_F(SlowPool, ServersThatStarveInTurnAreSoonLeftAloneButACrashIsNot) {
   offer(50);
   const uint64_t failed = starve_in_turn(12);
   const uint64_t at_first = evictions();
   const uint64_t failed_later = starve_in_turn(12);
   fmt::print("{} and {} evictions, {} and {} calls fail\n", at_first, evictions() - at_first, failed,
              failed_later);
-  EXPECT_LE(evictions(), 16U) << "one for each that was silent or cut off, and none that only stuttered";
-  EXPECT_LE(failed_later, 1500U);
+  EXPECT_LE(evictions() - at_first, 1U);
 
   const uint64_t before = evictions();
   pool.stop(pool.servers().front(), Server::State::kKilled);

@@ -14,8 +14,6 @@ QUEUE_PACKETS = 1000
 PACKET_BYTES = 30_000
 # So that a message is one packet.
 MTU = 60_000
-# Linux's default. Others send at a pace of their own.
-ROUTE = "route replace 10.214.0.0/16 dev {} congctl cubic"
 
 
 def tc(*lines: str) -> None:
@@ -24,11 +22,9 @@ def tc(*lines: str) -> None:
 
 def fit(pool: Rack) -> None:
     """Gives each server its queue, with no limit yet."""
-    rack.ip([ROUTE.format("switch")])
     for name in pool.names("s"):
         rack.ip([f"link set {name} mtu {MTU}", f"link add port-{name} mtu {MTU} up type ifb"])
-        pool.stack.callback(rack.ip, [f"link delete port-{name}"])
-        rack.ip([f"link set eth0 mtu {MTU}", ROUTE.format("eth0")], rack.entering(pool.pid(name)))
+        rack.ip([f"link set eth0 mtu {MTU}"], rack.entering(pool.pid(name)))
         detour = f"protocol ip u32 match u32 0 0 action mirred egress redirect dev port-{name}"
         tc(f"qdisc add dev {name} clsact", f"filter add dev {name} ingress {detour}",
            f"filter add dev {name} egress {detour}")

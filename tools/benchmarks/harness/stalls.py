@@ -1,6 +1,5 @@
 """Stops processes for moments, as a hypervisor does that runs something else on their cores."""
 
-import ctypes
 import multiprocessing
 import os
 import random
@@ -11,8 +10,6 @@ from contextlib import ExitStack, contextmanager
 
 # A hypervisor's time slices.
 SHORTEST_S, LONGEST_S = 0.001, 0.007
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
-ANY_THREAD = 0x40000000
 
 
 def stall(pid: int, share: float) -> None:
@@ -37,20 +34,3 @@ def stalling(pids: list[int], share: float) -> Iterator[None]:
             stack.callback(staller.join)
             stack.callback(staller.kill)
         yield
-
-
-@contextmanager
-def hanging(thread: int) -> Iterator[None]:
-    """Stops one thread, while the others of its process run."""
-
-    def trace(request: int) -> None:
-        if ctypes.CDLL(None, use_errno=True).ptrace(request, thread, None, None) != 0:
-            raise OSError(ctypes.get_errno(), f"ptrace {request:#x} of {thread}")
-
-    trace(PTRACE_SEIZE)
-    trace(PTRACE_INTERRUPT)
-    os.waitpid(thread, ANY_THREAD)
-    try:
-        yield
-    finally:
-        trace(PTRACE_DETACH)

@@ -26,11 +26,6 @@ def _machine() -> Sample:
     return {"busy": user + nice + system + irq + softirq, "idle": idle, "disk": disk, "stolen": stolen}
 
 
-def _packets(interface: str) -> int:
-    folder = Path("/sys/class/net", interface, "statistics")
-    return sum(int((folder / name).read_text()) for name in ("rx_packets", "tx_packets"))
-
-
 def _processes() -> Counter[str]:
     """Of the pool's programs: seconds in their own code, in the kernel, and ready with no core to run on."""
     spent: Counter[str] = Counter()
@@ -45,10 +40,9 @@ def _processes() -> Counter[str]:
     return spent
 
 
-def sample(metrics_port: Optional[int], interface: str) -> Sample:
+def sample(metrics_port: Optional[int]) -> Sample:
     """Times are in seconds."""
-    taken = {"time": time.time(), **_machine(), "packets": _packets(interface),
-             **{key: ms / 1e3 for key, ms in _processes().items()}}
+    taken = {"time": time.time(), **_machine(), **{key: ms / 1e3 for key, ms in _processes().items()}}
     if metrics_port:
         address = f"http://127.0.0.1:{metrics_port}/metrics"
         with suppress(OSError), urllib.request.urlopen(address, timeout=1) as page:
@@ -81,11 +75,9 @@ class Timeline:
         return end
 
     def shares(self, start: float, end: float) -> dict[str, float]:
-        """Of all its cores' time, and its packets both ways.
-        `other` is in interrupts and other programs, such as tunnels."""
+        """Of all its cores' time. `other` is in interrupts and other programs, such as tunnels."""
         spent = {key: self.total(key, start, end)
                  for key in ("busy", "user", "kernel", "disk", "stolen", "idle", "queued")}
         whole = max(1e-9, sum(spent[key] for key in ("busy", "disk", "stolen", "idle")))
         spent["other"] = max(0, spent.pop("busy") - spent["user"] - spent["kernel"])
-        packets = self.total("packets", start, end) / max(1e-9, end - start)
-        return {key: seconds / whole for key, seconds in spent.items()} | {"packets_per_s": packets}
+        return {key: seconds / whole for key, seconds in spent.items()}

@@ -66,7 +66,6 @@ struct ShareOptions {
   double from = 0;
   double to = 1;
   std::vector<std::string> agents;
-  Duration timeout = Options{}.timeout;
   LoadCommand command;
 };
 
@@ -77,7 +76,6 @@ void declare_share(const Command& program) {
           .required("--region", options->region, "A scratch region")
           .option("--from", options->from, "Where the share begins, as a fraction of the region")
           .option("--to", options->to, "Where it ends")
-          .option("--timeout", options->timeout, "The deadline of each call")
           .option("--agent", options->agents,
                   "Once for each agent that has an even part of the clients as guests");
   options->command.declare(command);
@@ -88,8 +86,7 @@ void declare_share(const Command& program) {
       if (!agents.empty()) setenv("PAGEPOOL_AGENT", agents[client % agents.size()].c_str(), 1);
     };
     choose_agent(0);
-    const Options client{.config = call.config_path,
-                         .timeout = std::chrono::ceil<std::chrono::microseconds>(options->timeout)};
+    const Options client{.config = call.config_path};
     bench::PoolBackend whole(client, Client(client).open_region(options->region), nullptr, choose_agent);
     Share share(whole, options->from, options->to);
     return options->command.run(call, share);
